@@ -1,5 +1,6 @@
 package org.peerlog.server.admission;
 
+import org.peerlog.datalog.value.RowBlock;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -171,6 +172,11 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   @Override
   public void rows(List<Row> rows) {
     requireNonNull(client).rows(rows);
+  }
+
+  @Override
+  public void block(RowBlock rows) {
+    requireNonNull(client).block(rows);
   }
 
   @Override

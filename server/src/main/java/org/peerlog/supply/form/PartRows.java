@@ -1,5 +1,6 @@
 package org.peerlog.supply.form;
 
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
@@ -23,12 +24,7 @@ abstract class PartRows implements KeyedRows {
   }
 
   @Override
-  public final void number(Row[] keys, int count, int[] numbers) {
-    parts.numberAll(keys, count, numbers);
-  }
-
-  @Override
-  public final Row key(int number) {
-    return parts.row(number);
+  public final RowSet keys() {
+    return parts.all;
   }
 }

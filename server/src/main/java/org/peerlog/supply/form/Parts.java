@@ -16,7 +16,7 @@ import org.peerlog.datalog.value.Value;
  * <i>listed</i> if it is to be judged.
  */
 final class Parts {
-  private final RowSet all;
+  final RowSet all;
   private final BitSet reached = new BitSet();
   private final BitSet listed = new BitSet();
   private final Row view = new Row();
@@ -28,48 +28,6 @@ final class Parts {
 
   int number(Row partAndMaker) {
     return RowSet.numberOf(all.add(0, partAndMaker));
-  }
-
-  void numberAll(Row[] partsAndMakers, int count, int[] numbers) {
-    all.addAll(partsAndMakers, count, numbers);
-  }
-
-  /** Parts that are numbered together, since in a large audit each is a wait for memory. */
-  final class Group {
-    private static final int SIZE = 32;
-
-    private final ByteWriter bytes = new ByteWriter(0);
-    private final Row[] keys = new Row[SIZE];
-    private final int[] numbers = new int[SIZE];
-    private int size;
-
-    /** Copies a part and its maker. Returns whether the group is now full. */
-    boolean add(byte[] source, int from, int to) {
-      if (keys[size] == null) {
-        keys[size] = new Row();
-      }
-      int start = bytes.size();
-      bytes.putRaw(source, from, to - from);
-      keys[size].wrap(bytes.array(), start, bytes.size());
-      return ++size == SIZE || bytes.size() > SizeLimits.TEXT_BYTES;
-    }
-
-    int size() {
-      return size;
-    }
-
-    /** Empties the group, and returns how many it had. */
-    int numberAll() {
-      int count = size;
-      all.addAll(keys, count, numbers);
-      size = 0;
-      bytes.clear();
-      return count;
-    }
-
-    int number(int place) {
-      return numbers[place];
-    }
   }
 
   int reach(Row partAndMaker) {

@@ -1,5 +1,7 @@
 package org.peerlog.supply.form;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.peerlog.datalog.engine.collection.RowSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -141,28 +143,18 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
 
     @Override
-    public void number(Row[] keys, int count, int[] numbers) {
-      try {
-        inner.number(keys, count, numbers);
-      } catch (MemoryLimitException e) {
-        drop(e);
-        throw e;
-      }
+    public RowSet keys() {
+      return inner.keys();
     }
 
     @Override
-    public Row key(int number) {
-      return inner.key(number);
-    }
-
-    @Override
-    public void add(int key, Row rest) {
+    public void add(int key, Row rest, IntArrayList calls) {
       if (isDropped) {
         return;
       }
       try {
         takenBytes += USUAL_KEY_BYTES + rest.length();
-        inner.add(key, rest);
+        inner.add(key, rest, calls);
       } catch (MemoryLimitException e) {
         drop(e);
         throw e;

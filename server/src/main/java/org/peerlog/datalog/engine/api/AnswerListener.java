@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.api;
 
+import org.peerlog.datalog.value.RowBlock;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,11 @@ public interface AnswerListener {
    * them throws {@link org.peerlog.datalog.memory.MemoryLimitException}, and the query then ends.
    */
   void rows(List<Row> rows);
+
+  /** As {@link #rows}, but they are valid only during the call. */
+  default void block(RowBlock rows) {
+    rows(rows.toList());
+  }
 
   void verdict(Verdict verdict);
 

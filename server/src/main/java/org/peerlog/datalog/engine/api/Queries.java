@@ -50,11 +50,6 @@ public interface Queries {
   interface Client extends AnswerListener {
     void confirmed();
 
-    /** As {@link #rows}, but they are valid only during the call. */
-    default void block(RowBlock rows) {
-      rows(rows.toList());
-    }
-
     /** False once it may have had a part of the answer. */
     default boolean mayBeRefused() {
       return true;

@@ -67,7 +67,6 @@ final class Attempt {
   /** The node that each peer has reported from. */
   private final Map<Integer, Integer> heardFrom = new LinkedHashMap<>();
 
-  private final AnswerListener listener;
   private final Blame blame;
 
   /** Null if the query may have no walk. */
@@ -88,7 +87,6 @@ final class Attempt {
       long deadline,
       MemoryAccount memory,
       ResultCollector results,
-      AnswerListener listener,
       Blame blame) {}
 
   Attempt(CoordinatorContext context, Shared shared, Terms terms, @Nullable WalkSubgoals subgoals) {
@@ -97,7 +95,6 @@ final class Attempt {
     this.deadline = shared.deadline;
     this.memory = shared.memory;
     this.results = shared.results;
-    this.listener = shared.listener;
     this.blame = shared.blame;
     this.subgoals = subgoals;
     this.batchRelay = new BatchRelay(context.beat(), context.pullPolicy().isNetworkSlow());
@@ -195,7 +192,7 @@ final class Attempt {
       if (!mayBeTooNew) {
         paths.receive(sender, applied.paths(), batchRelay::addLetter);
       }
-      results.deliver(applied.rows(), listener);
+      results.deliver(applied.rows());
       load.progress(sender, applied.criticalPath().load());
     }
     visitUntakenIfIdle();
@@ -369,7 +366,7 @@ final class Attempt {
   private void startWalk(WalkStart start) {
     walk =
         new PulledWalk(
-            start, requireNonNull(subgoals), directory, route, memory, new WalkListener());
+            start, requireNonNull(subgoals), directory, route, memory, results.rows(), new WalkListener());
     if (!walk.isAbandoned()) {
       walk.visitUntaken();
     }
@@ -468,23 +465,6 @@ final class Attempt {
   }
 
   private final class WalkListener implements PulledWalk.Listener {
-    private final @Nullable KeyedRows keyed = listener.keyedRows();
-
-    @Override
-    public @Nullable KeyedRows keyedRows() {
-      return keyed;
-    }
-
-    @Override
-    public boolean rowByKey(int key, Row rest) {
-      return results.deliverByKey(key, rest, requireNonNull(keyed));
-    }
-
-    @Override
-    public void rows(List<Row> rows, boolean areDistinct) {
-      results.deliverOfWalk(rows, areDistinct, listener);
-    }
-
     @Override
     public void batchForTables(byte[] batch) {
       long message = nextId++;
@@ -496,11 +476,6 @@ final class Attempt {
     @Override
     public void due(int node, Row subgoal, int number) {
       batchRelay.addCall(node, subgoal, number, appliedPath);
-    }
-
-    @Override
-    public boolean needsEveryOwnRow() {
-      return listener.needsEveryOwnRow();
     }
 
     @Override

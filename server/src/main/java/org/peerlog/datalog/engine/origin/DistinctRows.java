@@ -2,32 +2,29 @@ package org.peerlog.datalog.engine.origin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.peerlog.datalog.engine.collection.RowBatch;
 import org.peerlog.datalog.engine.collection.RowSet;
-import org.peerlog.datalog.engine.collection.SpillingRowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Row;
 
 /**
- * The rows of an answer that have been sent, so that none is sent twice. It also knows which of
- * them the present attempt has found, or has taken over from an earlier attempt's walk.
+ * The rows of an answer that have been sent whole, so that none is sent twice. It also knows which
+ * of them the present attempt has found, or has taken over from an earlier attempt's walk.
  */
 final class DistinctRows {
-  private final SpillingRowSet sent;
-
+  private final RowSet sent;
   private final FoundRows found;
-  private final int[] added = new int[SpillingRowSet.GROUP];
-
-  /** An attempt can vouch only that its rows differ from its own. */
-  private boolean hasRowsOfThisAttempt;
+  private final Row[] batch = new Row[RowBatch.SIZE];
+  private final int[] numbers = new int[RowBatch.SIZE];
 
   DistinctRows(MemoryAccount memory) {
     this.found = new FoundRows(memory);
-    this.sent = new SpillingRowSet(memory);
+    this.sent = new RowSet(memory);
   }
 
   void startAttempt() {
     found.startAttempt();
-    hasRowsOfThisAttempt = false;
   }
 
   void forgetWalk() {
@@ -39,35 +36,32 @@ final class DistinctRows {
     return found.count() == sent.size();
   }
 
-  /** Adds the rows, and returns those that are new, in views that the caller may keep. */
-  List<Row> addAll(List<Row> rows) {
-    return addAll(rows, /* areOfWalk= */ false, /* areDistinct= */ false);
+  boolean contains(Row row) {
+    return sent.find(0, row) >= 0;
+  }
+
+  boolean hasAnyThatBeginsWith(Row start) {
+    return IntStream.range(0, sent.size()).anyMatch(number -> sent.row(number).hasAt(0, start));
   }
 
   /**
-   * As {@link #addAll}, for rows of subgoals that no later attempt will repeat or leave out.
+   * Adds the rows, and returns those that are new, in views that the caller may keep.
    *
-   * @param areDistinct whether they differ from each other, and from all the other rows of this
-   *     attempt of which that is said
+   * @param areOfWalk whether they are of subgoals that no later attempt will repeat or leave out
    */
-  List<Row> addAllOfWalk(List<Row> rows, boolean areDistinct) {
-    return addAll(rows, /* areOfWalk= */ true, areDistinct);
-  }
-
-  private List<Row> addAll(List<Row> rows, boolean areOfWalk, boolean areDistinct) {
+  List<Row> addAll(List<Row> rows, boolean areOfWalk) {
     List<Row> fresh = new ArrayList<>(rows.size());
-    for (int from = 0; from < rows.size(); from += added.length) {
-      int count = Math.min(added.length, rows.size() - from);
-      if (areDistinct && hasRowsOfThisAttempt) {
-        sent.addDistinct(rows, from, count, added);
-      } else {
-        sent.addAll(rows, from, count, added);
-        hasRowsOfThisAttempt = true;
-      }
+    for (int from = 0; from < rows.size(); from += batch.length) {
+      int count = Math.min(batch.length, rows.size() - from);
       for (int i = 0; i < count; i++) {
-        found.add(RowSet.numberOf(added[i]), areOfWalk);
-        if (RowSet.isNew(added[i])) {
-          fresh.add(sent.lasting(added[i], rows.get(from + i)));
+        batch[i] = rows.get(from + i);
+      }
+      int next = sent.size();
+      sent.addAll(batch, count, numbers);
+      for (int i = 0; i < count; i++) {
+        found.add(numbers[i], areOfWalk);
+        if (numbers[i] == next) {
+          fresh.add(sent.row(next++));
         }
       }
     }

@@ -1,6 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
-import org.peerlog.datalog.engine.collection.SpillingRowSet;
+import org.peerlog.datalog.engine.collection.RowBatch;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.value.Row;
 
@@ -8,7 +8,7 @@ import org.peerlog.datalog.value.Row;
  * A few {@link WalkEntry}s that have been read and checked, so that they can be numbered together.
  */
 final class EntryGroup {
-  static final int SIZE = SpillingRowSet.GROUP;
+  static final int SIZE = RowBatch.SIZE;
 
   // An entry's fields. All but the first two are places in its bytes.
   private static final int FLAGS = 0;
@@ -19,9 +19,6 @@ final class EntryGroup {
   private static final int ANSWERS = 5;
   private static final int ANSWERS_END = 6;
   private static final int FIELDS = 7;
-
-  /** Of the subgoals; see {@link WalkSubgoals#number}. */
-  final int[] numbers = new int[SIZE];
 
   private final int[] fields = new int[SIZE * FIELDS];
   private byte[] bytes = Row.EMPTY.bytes();

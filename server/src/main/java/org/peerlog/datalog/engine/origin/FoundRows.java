@@ -17,7 +17,9 @@ final class FoundRows {
     BitSet marks = isOfWalk ? ofWalk : ofAttempt;
     int before = marks.size();
     marks.set(number);
-    memory.resize(before / Byte.SIZE, marks.size() / Byte.SIZE);
+    if (marks.size() > before) {
+      memory.reserve((marks.size() - before) / Byte.SIZE);
+    }
   }
 
   void startAttempt() {

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.datalog.value.Invariants.check;
 
@@ -43,6 +44,7 @@ final class PulledWalk {
   private final WalkRows rows;
   private final Listener listener;
   private final boolean needsEveryOwnRow;
+  private final boolean isOfOtherShape;
 
   /** By peer: the node that the route gives, once it has been needed. */
   private final int[] nodes;
@@ -51,11 +53,15 @@ final class PulledWalk {
   private final int[] callers;
 
   private final EntryGroup group = new EntryGroup();
+  private final IntArrayList numbers = new IntArrayList(EntryGroup.SIZE);
   private final Row binding = new Row();
   private final Row answers = new Row();
   private boolean isAbandoned;
 
-  interface Listener extends WalkRows.Sink {
+  interface Listener {
+    /** See {@link WalkRows}. */
+    void batchForTables(byte[] batch);
+
     /** That subgoal is to go with the next visit to that node. */
     void due(int node, Row subgoal, int number);
 
@@ -64,12 +70,6 @@ final class PulledWalk {
 
     /** See {@link WalkEntry#REFUSED}. */
     void refused(Peer peer);
-
-    /** See {@link org.peerlog.datalog.engine.api.AnswerListener#needsEveryOwnRow}. */
-    boolean needsEveryOwnRow();
-
-    /** See {@link org.peerlog.datalog.engine.api.AnswerListener#keyedRows}. */
-    @Nullable KeyedRows keyedRows();
   }
 
   PulledWalk(
@@ -78,6 +78,7 @@ final class PulledWalk {
       Directory directory,
       Route route,
       MemoryAccount memory,
+      SentRows sent,
       Listener listener) {
     this.start = start;
     this.shape = start.shape().encode();
@@ -88,15 +89,11 @@ final class PulledWalk {
     callers = new int[nodes.length];
     Arrays.fill(nodes, NOT_ROUTED);
     Arrays.fill(callers, route.originNode());
-    KeyedRows keyed =
-        start.shape().bindingWidth() + 1 == KeyedRows.KEY_COLUMNS ? listener.keyedRows() : null;
-    this.rows = new WalkRows(start, keyed, directory, memory, listener);
+    this.rows = new WalkRows(start, memory, sent, listener::batchForTables);
     this.listener = listener;
-    this.needsEveryOwnRow = listener.needsEveryOwnRow();
-    isAbandoned = !subgoals.startAttempt(shape);
-    if (keyed != null && !isAbandoned) {
-      subgoals.numberBy(new KeyedSubgoals(keyed, directory, memory));
-    }
+    this.needsEveryOwnRow = sent.needsEveryOwnRow();
+    isOfOtherShape = !subgoals.startAttempt(shape, start.shape().bindingWidth(), rows.keys, directory);
+    isAbandoned = isOfOtherShape;
   }
 
   /** Whether the query must start over without a walk, since some call has to go by its caller. */
@@ -118,11 +115,14 @@ final class PulledWalk {
     try {
       var cursor = new WalkEntry(visited.entries(), start.shape().bindingWidth());
       while (!isAbandoned && group.read(cursor) && findNodesOfGroup(sender)) {
-        subgoals.number(group);
+        numbers.clear();
+        for (int i = 0; i < group.size(); i++) {
+          subgoals.number(group.peer(i), group.binding(i, binding), numbers);
+        }
+        subgoals.finishNumbering(numbers);
         for (int i = 0; i < group.size() && !isAbandoned; i++) {
-          group.binding(i, binding);
           if ((group.flags(i) & WalkEntry.ANSWERED) != 0) {
-            allowance -= rows.bytesOnceJoined(binding, group.answers(i, answers));
+            allowance -= rows.bytesOnceJoined(numbers.getInt(i), group.answers(i, answers));
           }
           if (allowance >= 0) {
             take(sender, i);
@@ -158,7 +158,7 @@ final class PulledWalk {
    */
   void makeOwnRowsOfUnanswered() {
     if (leavesOutOwnRows()) {
-      subgoals.forEachUnanswered(this::makeOwnRow);
+      subgoals.forEachUnanswered(rows::reached);
       rows.flush();
     }
   }
@@ -166,19 +166,13 @@ final class PulledWalk {
   /** Makes those too that were left out, which an earlier attempt may have sent all the same. */
   void makeEveryOwnRow() {
     if (leavesOutOwnRows()) {
-      subgoals.forEachOffered(this::makeOwnRow);
+      subgoals.forEachOffered(rows::reached);
       rows.flush();
     }
   }
 
   private boolean leavesOutOwnRows() {
-    return !needsEveryOwnRow && start.alone() != null;
-  }
-
-  private void makeOwnRow(Row subgoal) {
-    ByteReader in = subgoal.reader();
-    int peer = in.getInt();
-    rows.reached(in.getRow(new Row()), peer);
+    return !isOfOtherShape && !needsEveryOwnRow && start.alone() != null;
   }
 
   /** The peers that this attempt's walk has led to, whether or not their visits have left. */
@@ -212,11 +206,11 @@ final class PulledWalk {
     return true;
   }
 
-  /** The binding and the answers must be those of that entry of the group. */
+  /** The answers must be those of that entry of the group. */
   private void take(int sender, int entry) {
     int flags = group.flags(entry);
     int peer = group.peer(entry);
-    int number = group.numbers[entry];
+    int number = numbers.getInt(entry);
     int done =
         ((flags & WalkEntry.CALLED) != 0 ? WalkEntry.CALL : 0)
             | ((flags & WalkEntry.ANSWERED) != 0 ? WalkEntry.OFFER : 0);
@@ -225,7 +219,7 @@ final class PulledWalk {
     if (needsEveryOwnRow
         && (wanted & WalkEntry.OFFER) != 0
         && !subgoals.isWanted(number, WalkEntry.OFFER)) {
-      rows.reached(binding, peer);
+      rows.reached(number);
     }
     subgoals.advance(number, wanted, 0, 0);
     if (nodes[peer] == sender) {
@@ -236,9 +230,9 @@ final class PulledWalk {
       int taken = isKept ? wanted : done;
       if ((done & WalkEntry.OFFER) != 0 && !subgoals.isDone(number, WalkEntry.OFFER)) {
         if (!needsEveryOwnRow && answers.length() == 0) {
-          rows.reached(binding, peer);
+          rows.reached(number);
         }
-        if (!rows.answered(number, binding, peer, answers)) {
+        if (!rows.answered(number, answers, numbers, 0, 0)) {
           done &= ~WalkEntry.OFFER;
         }
       }

@@ -107,6 +107,7 @@ public final class QueryCoordinator {
     results =
         new ResultCollector(
             memory,
+            listener,
             (peer, node, work) -> triedRoutes.doubt(peer, node, work, context.nowMillis()),
             this::namedEpoch);
     routePlanner = new RoutePlanner(context.node(), question.origin().id(), context.health());
@@ -116,7 +117,7 @@ public final class QueryCoordinator {
     names = new ReportedNames(context);
     faults = new FaultHistory(context, question.origin(), routePlanner, blame);
     state = new Retrying(startedAt);
-    var shared = new Attempt.Shared(query, deadline, memory, results, listener, blame);
+    var shared = new Attempt.Shared(query, deadline, memory, results, blame);
     factory =
         new AttemptFactory(
             context, question, load, shared, routePlanner, keepers, faults, triedRoutes);

@@ -35,8 +35,8 @@ final class ResultCollector {
   private static final int USUAL_PEERS = 96;
 
   private final MemoryAccount memory;
-  private DistinctRows rows;
-  private DistinctKeyedRows keyedRows;
+  private final AnswerListener listener;
+  private SentRows rows;
   private final Doubts doubts;
   private final NamedEpochs namedEpochs;
 
@@ -51,7 +51,6 @@ final class ResultCollector {
   /** By peer, what the checks of earlier attempts read. Only a call makes it the query's. */
   private final Map<Integer, Message.CheckedVersion> firstChecked = new HashMap<>(0);
 
-  private long rowsDelivered;
   private long messages;
   private long bytes;
   private CriticalPath criticalPath = CriticalPath.START;
@@ -93,12 +92,12 @@ final class ResultCollector {
     @Nullable Long of(int peer, long version);
   }
 
-  ResultCollector(MemoryAccount memory, Doubts doubts, NamedEpochs namedEpochs) {
+  ResultCollector(MemoryAccount memory, AnswerListener listener, Doubts doubts, NamedEpochs namedEpochs) {
     this.namedEpochs = namedEpochs;
     this.doubts = doubts;
     this.memory = memory;
-    this.rows = new DistinctRows(memory);
-    this.keyedRows = new DistinctKeyedRows(memory);
+    this.listener = listener;
+    this.rows = new SentRows(memory, listener);
   }
 
   /**
@@ -235,14 +234,11 @@ final class ResultCollector {
 
   /** The listener has done the same. The versions stay. */
   void discardRows() {
-    rows = new DistinctRows(memory);
-    keyedRows = new DistinctKeyedRows(memory);
-    rowsDelivered = 0;
+    rows = new SentRows(memory, listener);
   }
 
   void startAttempt() {
     rows.startAttempt();
-    keyedRows.startAttempt();
   }
 
   /**
@@ -250,47 +246,21 @@ final class ResultCollector {
    * versions, honest peers give every row again, but for a {@link #narrowedPeer}.
    */
   boolean lacksEarlierRows() {
-    return !rows.areAllOfThisAttempt() || !keyedRows.areAllOfThisAttempt();
+    return !rows.areAllOfThisAttempt();
   }
 
   /** Gives the listener those rows that it has not had. */
-  void deliver(List<Row> found, AnswerListener listener) {
-    give(rows.addAll(notGivenByKey(found, /* areOfWalk= */ false, listener)), listener);
+  void deliver(List<Row> found) {
+    rows.add(found, /* areOfWalk= */ false);
   }
 
-  /** See {@link DistinctRows#addAllOfWalk}. */
-  void deliverOfWalk(List<Row> found, boolean areDistinct, AnswerListener listener) {
-    give(
-        rows.addAllOfWalk(notGivenByKey(found, /* areOfWalk= */ true, listener), areDistinct),
-        listener);
-  }
-
-  /** Returns false if this row of the walk must go to {@link #deliverOfWalk} instead. */
-  boolean deliverByKey(int key, Row rest, KeyedRows listener) {
-    if (!keyedRows.addFirst(key, rest)) {
-      return false;
-    }
-    rowsDelivered++;
-    listener.add(key, rest);
-    return true;
-  }
-
-  private List<Row> notGivenByKey(List<Row> found, boolean areOfWalk, AnswerListener listener) {
-    return !found.isEmpty() && listener.keyedRows() instanceof KeyedRows keyed
-        ? keyedRows.others(found, areOfWalk, keyed)
-        : found;
+  /** For one attempt's walk. */
+  SentRows rows() {
+    return rows;
   }
 
   void forgetWalk() {
     rows.forgetWalk();
-    keyedRows.forgetWalk();
-  }
-
-  private void give(List<Row> fresh, AnswerListener listener) {
-    if (!fresh.isEmpty()) {
-      rowsDelivered += fresh.size();
-      listener.rows(fresh);
-    }
   }
 
   /**
@@ -334,7 +304,7 @@ final class ResultCollector {
         missing,
         versions,
         new Verdict.Stats(
-            rowsDelivered,
+            rows.count(),
             shares.size(),
             messages,
             bytes,

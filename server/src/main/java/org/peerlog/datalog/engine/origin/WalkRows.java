@@ -1,10 +1,11 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.directory.Directory;
-import org.peerlog.datalog.engine.api.KeyedRows;
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.BatchWriter;
 import org.peerlog.datalog.memory.MemoryAccount;
@@ -18,172 +19,143 @@ import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.SizeLimits;
 
 /**
- * Makes a query's rows from the entries of its walk. The origin writes each peer's name itself. An
- * answer on which the query does more work goes to the origin's own tables instead.
- *
- * <p>Invariant: a row is called distinct only if it holds its whole subgoal, and is that subgoal's
- * only answer. The subgoal is then done, and is never answered again.
+ * Makes a query's rows from the answers of its walk's subgoals, which it knows by their numbers.
+ * The origin writes each peer's name itself. An answer on which the query does more work goes to
+ * the origin's own tables instead.
  */
 final class WalkRows {
   /** Rows are passed on whenever they have about so many bytes. */
   private static final int BLOCK_BYTES = 4 << 10;
 
+  /** See {@link WalkSubgoals}. */
+  final RowSet keys;
+
   private final WalkStart start;
   private final boolean isNegated;
+  private final int keyColumns;
   private final int answerWidth;
-  private final Directory directory;
   private final MemoryAccount memory;
-  private final Sink sink;
+  private final SentRows sent;
+  private final Consumer<byte[]> tables;
 
-  /** Null unless a row is these constants, and then the binding, the peer and the answer. */
-  private final @Nullable Row constants;
-
-  /** Whether a row can be given as its subgoal's number and its answer. */
-  private final boolean isKeyed;
+  /** Null unless a row can be given as its subgoal's number and its answer. */
+  private final @Nullable RowShortcut byKey;
 
   private final ByteWriter joined = new ByteWriter(0);
   private final Row answer = new Row();
-  private final Row name = new Row();
   private final Row view = new Row();
   private final ByteReader answers = answer.reader();
   private final ByteWriter block = new ByteWriter(0);
+  private final IntArrayList calls = new IntArrayList(0);
 
   /** Views of the block, which are used again. */
   private final List<Row> rows = new ArrayList<>();
 
   private int count;
-  private boolean areDistinct = true;
   private @Nullable BatchWriter forTables;
 
-  interface Sink {
-    /** They are valid only during the call. See {@link DistinctRows#addAllOfWalk}. */
-    void rows(List<Row> rows, boolean areDistinct);
-
-    /** Returns false if the row must be given whole instead. See {@link KeyedRows#add}. */
-    boolean rowByKey(int key, Row rest);
-
-    void batchForTables(byte[] batch);
-  }
-
   /**
-   * @param keyed null unless it numbers the subgoals
+   * @param tables takes each batch for the origin's own site
    */
-  WalkRows(
-      WalkStart start,
-      @Nullable KeyedRows keyed,
-      Directory directory,
-      MemoryAccount memory,
-      Sink sink) {
+  WalkRows(WalkStart start, MemoryAccount memory, SentRows sent, Consumer<byte[]> tables) {
     this.start = start;
-    this.directory = directory;
     this.memory = memory;
-    this.sink = sink;
+    this.sent = sent;
+    this.tables = tables;
     isNegated = start.shape().continuation().negated();
+    keyColumns = start.shape().bindingWidth() + 1;
     answerWidth = start.shape().continuation().goal().answerWidth();
-    int width = start.shape().bindingWidth() + 1 + (isNegated ? 0 : answerWidth);
-    constants =
+    Row constants =
         start.joined() instanceof RowShortcut shortcut
-            ? shortcut.projection().constantsBeforeWhole(width)
+            ? shortcut.projection().constantsBeforeWhole(keyColumns + (isNegated ? 0 : answerWidth))
             : null;
-    isKeyed = keyed != null && keyed.kind().equals(constants);
+    keys = sent.keysOfWalk(keyColumns, constants);
+    byKey = constants != null && sent.takesByKey(constants) ? start.joined() : null;
   }
 
   /** Makes the row that the first call's answer has by itself, if it has one. */
-  void reached(Row binding, int peer) {
+  void reached(int subgoal) {
     if (start.alone() instanceof Projection alone) {
-      joined.clear();
-      project(alone, join(binding, peer, Row.EMPTY, joined));
+      project(alone, keys.row(subgoal, view));
     }
   }
 
   /**
    * Returns false if some of the answers went to the tables, which a fault would empty.
    *
+   * @param numbers from {@code firstCall} until {@code endOfCalls}, those of the subgoal's own
+   *     calls, as far as they are known
    * @throws MalformedException unless the answers are those of the second call
    */
-  boolean answered(int subgoal, Row binding, int peer, Row all) {
+  boolean answered(int subgoal, Row all, IntArrayList numbers, int firstCall, int endOfCalls) {
+    calls.clear();
+    for (int place = firstCall; place < endOfCalls; place++) {
+      calls.add(numbers.getInt(place));
+    }
     if (isNegated) {
-      return all.length() > 0 || addJoined(binding, peer, Row.EMPTY, /* isOnly= */ true);
+      return all.length() > 0 || add(subgoal, Row.EMPTY);
     }
     boolean areRows = true;
-    boolean isOnly = true;
     for (answers.wrap(all); answers.remaining() > 0; ) {
       answers.getRow(answer).checkWidth(answerWidth);
       if (!SizeLimits.fits(answer)) {
         throw new MalformedException("an answer is too long");
       }
-      isOnly &= answers.remaining() == 0;
-      areRows &= giveByKey(subgoal) || addJoined(binding, peer, answer, isOnly);
+      areRows &= add(subgoal, answer);
     }
     return areRows;
   }
 
-  /** How many bytes those answers would take, each beside its binding. */
-  long bytesOnceJoined(Row binding, Row all) {
-    long bytes = all.length();
+  /** How many bytes those answers would take, with the key again before each but the first. */
+  long bytesOnceJoined(int subgoal, Row all) {
+    long repeats = -1;
     for (answers.wrap(all); answers.remaining() > 0; answers.getRow(answer)) {
-      bytes += binding.length();
+      repeats++;
     }
-    return bytes;
+    return all.length() + (repeats <= 0 ? 0 : repeats * keys.row(subgoal, view).length());
   }
 
   /** Passes on all that has been made. */
   void flush() {
-    if (count > 0) {
-      try {
-        sink.rows(rows.subList(0, count), areDistinct);
-      } finally {
-        count = 0;
-        areDistinct = true;
-        block.clear();
-      }
-    }
+    sent.flush();
+    flushWholeRows();
     if (forTables instanceof BatchWriter batch) {
       forTables = null;
-      sink.batchForTables(batch.finish());
+      tables.accept(batch.finish());
     }
   }
 
-  private boolean giveByKey(int subgoal) {
-    return isKeyed
-        && start.joined() instanceof RowShortcut shortcut
-        && shortcut.coversByLastColumns(KeyedRows.KEY_COLUMNS, answer)
-        && sink.rowByKey(subgoal, answer);
+  private void flushWholeRows() {
+    try {
+      sent.add(rows.subList(0, count), /* areOfWalk= */ true);
+    } finally {
+      count = 0;
+      block.clear();
+    }
   }
 
-  private Row join(Row binding, int peer, Row second, ByteWriter out) {
-    int from = out.size();
-    out.putRaw(binding).putRaw(directory.encodedNameOf(peer, name)).putRaw(second);
-    return view.wrap(out.array(), from, out.size());
-  }
-
-  private boolean addJoined(Row binding, int peer, Row second, boolean isOnly) {
-    int from = block.size();
+  private boolean add(int subgoal, Row second) {
+    if (byKey != null
+        && byKey.coversByLastColumns(keyColumns, second)
+        && sent.addByKey(subgoal, second, calls)) {
+      return true;
+    }
     joined.clear();
-    Row row = join(binding, peer, second, constants == null ? joined : block.putRaw(constants));
+    Row row = joined.putRaw(keys.row(subgoal, view)).putRaw(second).asRow();
     if (start.joined() instanceof RowShortcut shortcut && shortcut.covers(row)) {
-      if (constants == null) {
-        project(shortcut.projection(), row);
-      } else {
-        endRow(from, isOnly);
-      }
+      project(shortcut.projection(), row);
       return true;
     }
     if (forTables == null) {
       forTables = new BatchWriter(memory);
     }
     forTables.continued(start.address().continuationInbox(), start.tag(), start.digest(), row);
-    block.truncate(from);
     return false;
   }
 
   private void project(Projection projection, Row source) {
     int from = block.size();
     projection.write(source, block);
-    endRow(from, /* isDistinct= */ false);
-  }
-
-  private void endRow(int from, boolean isDistinct) {
     if (count == rows.size()) {
       rows.add(new Row());
     }
@@ -191,9 +163,8 @@ final class WalkRows {
       throw MemoryLimitException.tooLarge();
     }
     count++;
-    areDistinct &= isDistinct;
     if (block.size() > BLOCK_BYTES) {
-      flush();
+      flushWholeRows();
     }
   }
 }

@@ -1,16 +1,20 @@
 package org.peerlog.datalog.engine.origin;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.engine.collection.Ints;
+import org.peerlog.datalog.engine.collection.RowBatch;
 import org.peerlog.datalog.engine.collection.RowSet;
-import org.peerlog.datalog.engine.collection.SpillingRowSet;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 
 /**
@@ -18,6 +22,9 @@ import org.peerlog.datalog.value.Row;
  * so a fault costs only the subgoals that were not done. A subgoal has two parts, {@link
  * WalkEntry#CALL} and {@link WalkEntry#OFFER}. Each may be wanted, then taken by a site of this
  * attempt, and then done.
+ *
+ * <p>A subgoal is numbered by its <i>key</i>, which is its binding and then its peer's name. The
+ * answer's rows, and a form's parts, go by the same numbers.
  *
  * <p>Invariant: a call is done only once all the subgoals that it leads to are here. So to take up
  * what is wanted and not done is to finish the walk, whichever sites have been lost.
@@ -32,14 +39,17 @@ final class WalkSubgoals {
   /** It is in the list for its node's next visit. */
   private static final int DUE = 64;
 
-  private final MemoryAccount memory;
-  private final SpillingRowSet subgoals;
+  private static final int PEER_SHIFT = 8;
+  private static final int STATE_MASK = (1 << PEER_SHIFT) - 1;
 
-  /** If there is one, it numbers the subgoals, and the set above stays empty. */
-  private @Nullable KeyedSubgoals keyed;
+  /** By number, its peer and its state. */
+  private final Ints states;
 
-  private final List<Row> views = new ArrayList<>();
-  private byte[] states = {};
+  private final RowBatch unnumbered = new RowBatch();
+  private final int[] peersOfUnnumbered = new int[RowBatch.SIZE];
+  private final ByteWriter encoded = new ByteWriter(0);
+  private final Row view = new Row();
+  private @Nullable Walk walk;
   private int untaken;
   private int unanswered;
 
@@ -47,86 +57,107 @@ final class WalkSubgoals {
   private long partsTaken;
   private long partsDone;
 
-  private byte @Nullable [] shape;
+  private record Walk(Row shape, int bindingWidth, RowSet keys, Directory directory) {}
 
   WalkSubgoals(MemoryAccount memory) {
-    this.memory = memory;
-    this.subgoals = new SpillingRowSet(memory);
+    states = new Ints(memory);
   }
 
-  /** Returns false if earlier attempts had a walk of another shape. */
-  boolean startAttempt(byte[] encodedShape) {
-    for (int number = 0; number < states.length; number++) {
-      int done = (states[number] >> DONE_SHIFT) & BOTH;
-      set(number, (states[number] & BOTH) | done << DONE_SHIFT | done << TAKEN_SHIFT);
-    }
+  /**
+   * Returns false if earlier attempts had a walk of another shape.
+   *
+   * @param keys the same in every attempt
+   */
+  boolean startAttempt(byte[] shape, int bindingWidth, RowSet keys, Directory directory) {
+    unnumbered.clear();
+    forEach(
+        number -> states.get(number) != 0,
+        number -> {
+          int state = states.get(number);
+          int done = (state >> DONE_SHIFT) & BOTH;
+          set(number, (state & (BOTH | ~STATE_MASK)) | done << DONE_SHIFT | done << TAKEN_SHIFT);
+        });
     partsTaken = 0;
     partsDone = 0;
-    shape = shape == null ? encodedShape : shape;
-    return Arrays.equals(shape, encodedShape);
-  }
-
-  /** Every attempt must call this before it numbers a subgoal, or none may. */
-  void numberBy(KeyedSubgoals numbering) {
-    keyed = numbering;
-  }
-
-  /** Fills in the group's numbers. Its peers must be in the directory. */
-  void number(EntryGroup group) {
-    int count = group.size();
-    int[] numbers = group.numbers;
-    if (keyed != null) {
-      keyed.number(group);
-    } else {
-      for (int i = 0; i < count; i++) {
-        if (i == views.size()) {
-          views.add(new Row());
-        }
-        group.subgoal(i, views.get(i));
-      }
-      subgoals.addAll(views, 0, count, numbers);
-      for (int i = 0; i < count; i++) {
-        numbers[i] = RowSet.numberOf(numbers[i]);
-      }
+    if (walk != null && !Arrays.equals(walk.shape.bytes(), shape)) {
+      return false;
     }
-    int highest = -1;
+    walk = new Walk(new Row(shape, 0, shape.length), bindingWidth, keys, directory);
+    return true;
+  }
+
+  /**
+   * Adds the subgoal's number to the list, at the latest in {@link #finishNumbering}.
+   *
+   * @param peer must be in the directory
+   */
+  void number(int peer, Row binding, IntArrayList numbers) {
+    peersOfUnnumbered[unnumbered.size()] = peer;
+    if (unnumbered.add(binding, requireNonNull(walk).directory.encodedNameOf(peer, view))) {
+      finishNumbering(numbers);
+    }
+  }
+
+  void finishNumbering(IntArrayList numbers) {
+    int count = unnumbered.addTo(requireNonNull(walk).keys);
     for (int i = 0; i < count; i++) {
-      highest = Math.max(highest, numbers[i]);
+      int number = unnumbered.number(i);
+      int state = states.get(number);
+      if (state >>> PEER_SHIFT != peersOfUnnumbered[i]) {
+        states.set(number, peersOfUnnumbered[i] << PEER_SHIFT | (state & STATE_MASK));
+      }
+      numbers.add(number);
     }
-    if (highest >= states.length) {
-      int more = Math.max(256, highest + highest / 2 - states.length);
-      memory.reserve(more);
-      states = Arrays.copyOf(states, states.length + more);
-    }
+  }
+
+  int peerOf(int number) {
+    return states.get(number) >>> PEER_SHIFT;
+  }
+
+  Row key(int number, Row into) {
+    return requireNonNull(walk).keys.row(number, into);
+  }
+
+  /** As {@link WalkEntry#subgoal} gives it. It is valid until this is next used. */
+  Row subgoal(int number) {
+    encoded.clear();
+    encoded.putVarint(peerOf(number));
+    encoded.putRow(key(number, view).keepFirst(requireNonNull(walk).bindingWidth));
+    return view.wrap(encoded.array(), 0, encoded.size());
   }
 
   boolean isWanted(int number, int part) {
-    return (states[number] & part) != 0;
+    return (states.get(number) & part) != 0;
   }
 
   boolean isDone(int number, int part) {
-    return (states[number] & (part << DONE_SHIFT)) != 0;
+    return (states.get(number) & (part << DONE_SHIFT)) != 0;
   }
 
   /** What is done must also be given as taken, and what is taken as wanted. */
   void advance(int number, int wanted, int taken, int done) {
-    set(number, states[number] | wanted | taken << TAKEN_SHIFT | done << DONE_SHIFT);
+    int state = states.get(number);
+    int next = state | wanted | taken << TAKEN_SHIFT | done << DONE_SHIFT;
+    if (next != state) {
+      set(number, next);
+    }
   }
 
   /** Returns whether it must now be added to the list for its node's next visit. */
   boolean makeDue(int number) {
-    int state = states[number];
+    int state = states.get(number);
     if ((state & DUE) != 0 || untakenParts(state) == 0) {
       return false;
     }
-    states[number] = (byte) (state | DUE);
+    states.set(number, state | DUE);
     return true;
   }
 
   /** Returns the parts that a visit must ask for, which are none if a site has taken them since. */
   int takeForVisit(int number) {
-    int parts = untakenParts(states[number]);
-    set(number, (states[number] & ~DUE) | parts << TAKEN_SHIFT);
+    int state = states.get(number);
+    int parts = untakenParts(state);
+    set(number, (state & ~DUE) | parts << TAKEN_SHIFT);
     return parts;
   }
 
@@ -139,43 +170,39 @@ final class WalkSubgoals {
     return untaken > 0;
   }
 
-  /** Gives each subgoal with a part that no site has taken, and its number. */
+  /** Gives each {@link #subgoal} with a part that no site has taken, and its number. */
   void forEachUntaken(ObjIntConsumer<Row> action) {
     if (hasUntaken()) {
-      forEach(number -> untakenParts(states[number]) != 0, action);
+      forEach(
+          number -> untakenParts(states.get(number)) != 0,
+          number -> action.accept(subgoal(number), number));
     }
   }
 
   /** Gives each subgoal whose second call is wanted and not done. */
-  void forEachUnanswered(Consumer<Row> action) {
+  void forEachUnanswered(IntConsumer action) {
     if (unanswered > 0) {
       forEach(
-          number -> isWanted(number, WalkEntry.OFFER) && !isDone(number, WalkEntry.OFFER),
-          (subgoal, _) -> action.accept(subgoal));
+          number -> isWanted(number, WalkEntry.OFFER) && !isDone(number, WalkEntry.OFFER), action);
     }
   }
 
   /** Gives each subgoal whose second call is wanted, or done. */
-  void forEachOffered(Consumer<Row> action) {
-    forEach(number -> isWanted(number, WalkEntry.OFFER), (subgoal, _) -> action.accept(subgoal));
+  void forEachOffered(IntConsumer action) {
+    forEach(number -> isWanted(number, WalkEntry.OFFER), action);
   }
 
-  private void forEach(IntPredicate isChosen, ObjIntConsumer<Row> action) {
-    subgoals.forEach(
-        (subgoal, number) -> {
-          if (isChosen.test(number)) {
-            action.accept(subgoal, number);
-          }
-        });
-    for (int number = 0; keyed != null && number < states.length; number++) {
+  private void forEach(IntPredicate isChosen, IntConsumer action) {
+    for (int number = 0; walk != null && number < walk.keys.size(); number++) {
       if (isChosen.test(number)) {
-        action.accept(keyed.subgoal(number), number);
+        action.accept(number);
       }
     }
   }
 
   private void set(int number, int state) {
-    int before = states[number];
+    int before = states.get(number);
+    states.set(number, state);
     untaken += Integer.signum(untakenParts(state)) - Integer.signum(untakenParts(before));
     int news = state & ~before;
     unanswered +=
@@ -183,7 +210,6 @@ final class WalkSubgoals {
             - Integer.bitCount(news & (WalkEntry.OFFER << DONE_SHIFT));
     partsTaken += Integer.bitCount(news & (BOTH << TAKEN_SHIFT));
     partsDone += Integer.bitCount(news & (BOTH << DONE_SHIFT));
-    states[number] = (byte) state;
   }
 
   private static int untakenParts(int state) {
