@@ -1,5 +1,7 @@
 package org.peerlog.supply.form;
 
+import org.peerlog.datalog.engine.collection.RowBatch;
+import org.peerlog.datalog.engine.collection.RowSet;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -30,8 +32,6 @@ import org.peerlog.datalog.value.Value;
 final class Bills {
   static final int COLUMNS = 3;
 
-  private static final int ENTRY_BYTES = 96;
-
   private final Parts parts;
   private final MemoryAccount memory;
   private final Tally tally;
@@ -48,13 +48,23 @@ final class Bills {
 
   private int chainedUses;
   private final BitSet boughtOutside = new BitSet();
-  private final Int2ObjectMap<Value> nonMembers = new Int2ObjectOpenHashMap<>();
 
-  // The last lines, whose parts are still to be numbered.
-  private final Parts.Group group;
+  /** By use: 0, or one more than the number of its supplier among the {@link #nonMembers}. */
+  private final Ints suppliers;
 
-  /** By assembly: the first part of its bill that was not reached. */
-  private final Int2IntMap firstUnreached = new Int2IntOpenHashMap();
+  private final RowSet nonMembers;
+
+  // The last lines whose parts are still to be numbered, and their uses.
+  private final RowBatch unnumbered = new RowBatch();
+  private final int[] usesOfUnnumbered = new int[RowBatch.SIZE];
+
+  // The parts that the next lines are likely to name, from that place on.
+  private IntArrayList likely = PartRows.NO_CALLS;
+  private int nextLikely;
+  private final Row view = new Row();
+
+  /** By assembly: 0, or one more than the first part of its bill that was not reached. */
+  private final Ints firstUnreached;
 
   /**
    * One way in which a part comes into the bills.
@@ -68,7 +78,9 @@ final class Bills {
   Bills(Parts parts, MemoryAccount memory) {
     this.parts = parts;
     this.memory = memory;
-    group = parts.new Group();
+    suppliers = new Ints(memory);
+    nonMembers = new RowSet(memory);
+    firstUnreached = new Ints(memory);
     tally = new Tally(memory);
     usesOf = new Chains(memory);
     assemblies = new Ints(memory);
@@ -80,41 +92,58 @@ final class Bills {
     return tally;
   }
 
+  /** The next lines probably name these parts, in this order. One that does needs no search. */
+  void expect(IntArrayList named) {
+    likely = named;
+    nextLikely = 0;
+  }
+
   /** Only a part's own maker can say that it bought the part from a non-member. */
   void add(int assembly, Row line) {
+    byte[] bytes = line.bytes();
     int maker = line.after(line.from());
     int supplier = line.after(maker);
-    int use = uses + group.size();
+    int use = uses++;
     if (line.to() - supplier != supplier - maker
-        || !Row.areEqual(line.bytes(), maker, line.bytes(), supplier, supplier - maker)) {
+        || !Row.areEqual(bytes, maker, bytes, supplier, supplier - maker)) {
       noteSupplier(use, assembly, line);
     }
     assemblies.set(use, assembly);
-    if (group.add(line.bytes(), line.from(), supplier)) {
+    if (nextLikely < likely.size()) {
+      int part = likely.getInt(nextLikely++);
+      if (parts.row(part, view).length() == supplier - line.from() && view.isAt(bytes, line.from())) {
+        setComponent(use, assembly, part);
+        return;
+      }
+    }
+    usesOfUnnumbered[unnumbered.size()] = use;
+    if (unnumbered.add(bytes, line.from(), supplier)) {
       numberLines();
     }
   }
 
   private void noteSupplier(int use, int assembly, Row line) {
-    if (line.columns(1, 1).equals(parts.row(assembly).dropFirst(1))) {
-      Row supplier = line.columns(2, 1);
-      memory.reserve((long) ENTRY_BYTES + supplier.length());
-      nonMembers.put(use, supplier.reader().getValue());
+    if (line.columns(1, 1).equals(parts.encodedMakerOf(assembly))) {
+      suppliers.set(use, RowSet.numberOf(nonMembers.add(0, line.columns(2, 1))) + 1);
     }
   }
 
   /** The lines that were added count only after this. */
   void numberLines() {
-    int count = group.numberAll();
-    for (int i = 0; i < count; i++, uses++) {
-      int component = group.number(i);
-      components.set(uses, component);
-      if (!nonMembers.isEmpty() && nonMembers.containsKey(uses)) {
-        boughtOutside.set(component);
-      }
-      if (component != assemblyOf(uses)) {
-        withLines.set(assemblyOf(uses));
-      }
+    int count = unnumbered.addTo(parts.all);
+    for (int i = 0; i < count; i++) {
+      int use = usesOfUnnumbered[i];
+      setComponent(use, assemblyOf(use), unnumbered.number(i));
+    }
+  }
+
+  private void setComponent(int use, int assembly, int component) {
+    components.set(use, component);
+    if (suppliers.get(use) != 0) {
+      boughtOutside.set(component);
+    }
+    if (component != assembly) {
+      withLines.set(assembly);
     }
   }
 
@@ -137,7 +166,7 @@ final class Bills {
 
   /** The first line of the part's bill that was not reached, or null if they all were. */
   Value @Nullable [] unreachedLine(int part) {
-    int first = firstUnreached.isEmpty() ? -1 : firstUnreached.getOrDefault(part, -1);
+    int first = firstUnreached.get(part) - 1;
     return first < 0 ? null : parts.row(first).values(2);
   }
 
@@ -154,9 +183,8 @@ final class Bills {
     // A bill mostly comes before those of its parts, so going backwards few lines are left open.
     var open = new Ints(memory);
     var openUsesOf = new Chains(memory);
-    var waiting = new IntArrayList();
+    var waiting = new Ints(memory);
     int openCount = 0;
-    memory.reserve((long) Integer.BYTES * parts.size());
     for (int use = uses - 1; use >= 0; use--) {
       int assembly = assemblyOf(use);
       int component = componentOf(use);
@@ -174,13 +202,13 @@ final class Bills {
         continue;
       }
       traced.set(assembly);
-      waiting.add(assembly);
-      while (!waiting.isEmpty()) {
-        int part = waiting.popInt();
+      waiting.set(0, assembly);
+      for (int waitingCount = 1; waitingCount > 0; ) {
+        int part = waiting.get(--waitingCount);
         for (int at = openUsesOf.newest(part); at != Chains.END; at = openUsesOf.older(at)) {
           if (!traced.get(open.get(at))) {
             traced.set(open.get(at));
-            waiting.add(open.get(at));
+            waiting.set(waitingCount++, open.get(at));
           }
         }
       }
@@ -188,12 +216,9 @@ final class Bills {
   }
 
   private void noteUnreached(int assembly, int component) {
-    Value[] first = unreachedLine(assembly);
-    if (first == null) {
-      memory.reserve(ENTRY_BYTES);
-    }
-    if (first == null || Arrays.compare(parts.row(component).values(2), first) < 0) {
-      firstUnreached.put(assembly, component);
+    int first = firstUnreached.get(assembly) - 1;
+    if (first < 0 || parts.compare(component, first) < 0) {
+      firstUnreached.set(assembly, component + 1);
     }
   }
 
@@ -221,7 +246,8 @@ final class Bills {
 
   /** Whom the line names as the supplier, if that is not the part's maker. */
   @Nullable Value nonMemberOf(int use) {
-    return nonMembers.get(use);
+    int supplier = suppliers.get(use) - 1;
+    return supplier < 0 ? null : nonMembers.row(supplier).reader().getValue();
   }
 
   /** Whether some line gives a non-member as the part's supplier. */

@@ -1,5 +1,6 @@
 package org.peerlog.supply.form;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,6 @@ final class Dossiers extends PartRows {
 
   /** In place of a pack: the origin asks for these rows itself. */
   static final Row WITHHELD = Row.of(Value.of(-1));
-
-  private static final Value NO_LOOSE_ROWS = Value.of(0);
 
   final EvidenceRows evidence;
   final Bills bills;
@@ -69,15 +68,16 @@ final class Dossiers extends PartRows {
   void add(Row row) {
     int kind = row.leadingSmallNumber();
     if (kind == EvidenceQuery.DOSSIER) {
-      add(partIn(row), view.wrap(row).dropFirst(1 + KEY_COLUMNS));
+      add(partIn(row), view.wrap(row).dropFirst(1 + KEY_COLUMNS), NO_CALLS);
     } else {
       addOther(kind, row);
     }
   }
 
   @Override
-  public void add(int part, Row dossier) {
+  public void add(int part, Row dossier, IntArrayList calls) {
     parts.reach(part);
+    bills.expect(calls);
     switch (dossier.leadingSmallNumber()) {
       case SUMMARY -> {
         column.wrap(dossier).keepFirst(1);
@@ -130,7 +130,7 @@ final class Dossiers extends PartRows {
   /** Unless the column was a sound pack, it counts loose rows. A malformed pack is no count. */
   private void expect(Tally tally, int part, boolean wasSoundPack) {
     if (wasSoundPack) {
-      tally.expect(part, NO_LOOSE_ROWS);
+      tally.expectNone(part);
     } else if (!column.equals(WITHHELD)) {
       tally.expect(part, column.reader().getValue());
     }

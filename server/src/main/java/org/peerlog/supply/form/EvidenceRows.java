@@ -1,5 +1,7 @@
 package org.peerlog.supply.form;
 
+import org.peerlog.datalog.engine.collection.Longs;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -26,6 +28,8 @@ final class EvidenceRows {
 
   private static final int PATTERN_BYTES = 320;
   private static final int UNDATED_COLUMNS = 4;
+  private static final int KNOWN_PACKS = 64;
+  private static final int KNOWN_PACK_BYTES = 128;
   private static final int BILL = 1;
   private static final int RAW = 2;
 
@@ -44,18 +48,18 @@ final class EvidenceRows {
   /** For each pattern, whether its basis means {@link #BILL}, {@link #RAW}, or both. */
   private final Ints bases;
 
-  /** The packs of one certificate that have been read, without their dates. */
-  private final RowSet undatedPacks;
+  // Some packs of one certificate that have been read, without their dates, and their patterns.
+  private final @Nullable Row[] undatedPacks = new Row[KNOWN_PACKS];
+  private final int[] patternsOfPacks = new int[KNOWN_PACKS];
 
-  private final Ints patternsOfPacks;
   private final PackReader packs = new PackReader();
   private final Row undatedPack = new Row();
   private final Tally tally;
 
   /** By part: its first row, or {@link #NO_ROW}. Most parts have no other. */
-  private long[] firstRows = {};
+  private final Longs firstRows;
 
-  private long[] laterRows = {};
+  private final Longs laterRows;
   private int laterCount;
   private final Chains laterByPart;
   private long newestRow;
@@ -67,8 +71,8 @@ final class EvidenceRows {
     this.memory = memory;
     patternNumbers = new RowSet(memory);
     bases = new Ints(memory);
-    undatedPacks = new RowSet(memory);
-    patternsOfPacks = new Ints(memory);
+    firstRows = new Longs(memory);
+    laterRows = new Longs(memory);
     laterByPart = new Chains(memory);
     tally = new Tally(memory);
   }
@@ -106,38 +110,30 @@ final class EvidenceRows {
     Row start = undatedPack.wrap(packs.textOf(cell));
     int last = Pack.dropLastDate(start);
     int first = Pack.dropLastDate(start); // None, too, if the last is none.
-    int known = first == Integer.MIN_VALUE ? -1 : undatedPacks.find(0, start);
-    if (known >= 0) {
-      add(part, patternsOfPacks.get(known), first, last);
+    int place = start.hashCode() & (KNOWN_PACKS - 1);
+    if (first != Integer.MIN_VALUE && start.equals(undatedPacks[place])) {
+      add(part, patternsOfPacks[place], first, last);
       return true;
     }
     int count = packs.read(part, cell, Evidence.COLUMNS, (row, same) -> add(same, row));
-    if (count == 1 && lastDayOf(newestRow) != NO_DAY) {
-      patternsOfPacks.set(RowSet.numberOf(undatedPacks.add(0, start)), patternOf(newestRow));
+    if (count == 1
+        && lastDayOf(newestRow) != NO_DAY
+        && start.length() <= KNOWN_PACK_BYTES
+        && patterns.get(patternOf(newestRow)).objection() == null) { // Those mostly name a day.
+      undatedPacks[place] = start.copy();
+      patternsOfPacks[place] = patternOf(newestRow);
     }
     return count >= 0;
   }
 
   private void add(int part, int pattern, int first, int last) {
     newestRow = ((pattern + 1L) << DAY_BITS | (first - NO_DAY)) << DAY_BITS | (last - NO_DAY);
-    if (part >= firstRows.length) {
-      firstRows = grown(firstRows, part);
+    if (firstRows.get(part) == NO_ROW) {
+      firstRows.set(part, newestRow);
+    } else {
+      laterRows.set(laterCount++, newestRow);
+      laterByPart.add(part);
     }
-    if (firstRows[part] == NO_ROW) {
-      firstRows[part] = newestRow;
-      return;
-    }
-    if (laterCount == laterRows.length) {
-      laterRows = grown(laterRows, laterCount);
-    }
-    laterRows[laterCount++] = newestRow;
-    laterByPart.add(part);
-  }
-
-  private long[] grown(long[] rows, int index) {
-    int length = Math.max(64, 2 * index);
-    memory.reserve((long) Long.BYTES * (length - rows.length));
-    return Arrays.copyOf(rows, length);
   }
 
   boolean isWhole(int part) {
@@ -145,14 +141,14 @@ final class EvidenceRows {
   }
 
   boolean hasNone(int part) {
-    return firstRowOf(part) == NO_ROW;
+    return firstRows.get(part) == NO_ROW;
   }
 
   /** Whether some row says that the part has a bill, and none that it is raw. */
   boolean restsOnBillAlone(int part) {
-    int all = hasNone(part) ? 0 : bases.get(patternOf(firstRows[part]));
+    int all = hasNone(part) ? 0 : bases.get(patternOf(firstRows.get(part)));
     for (int at = laterByPart.newest(part); at != Chains.END; at = laterByPart.older(at)) {
-      all |= bases.get(patternOf(laterRows[at]));
+      all |= bases.get(patternOf(laterRows.get(at)));
     }
     return all == BILL;
   }
@@ -163,13 +159,13 @@ final class EvidenceRows {
 
   /** The part's pattern if its whole evidence is one certificate that holds on that day, or -1. */
   int onlyPatternOn(int epochDay, int part) {
-    long row = firstRowOf(part);
+    long row = firstRows.get(part);
     boolean holds = firstDayOf(row) <= epochDay && epochDay <= lastDayOf(row);
     return holds && laterByPart.newest(part) == Chains.END && isWhole(part) ? patternOf(row) : -1;
   }
 
   int lastDayOfFirstRow(int part) {
-    return lastDayOf(firstRows[part]);
+    return lastDayOf(firstRows.get(part));
   }
 
   /** A new list, which is empty also if there are too many. */
@@ -179,16 +175,12 @@ final class EvidenceRows {
       if (all.size() == MOST_ROWS - 1) {
         return new ArrayList<>();
       }
-      all.add(decode(laterRows[at]));
+      all.add(decode(laterRows.get(at)));
     }
     if (!hasNone(part)) {
-      all.add(decode(firstRows[part]));
+      all.add(decode(firstRows.get(part)));
     }
     return all;
-  }
-
-  private long firstRowOf(int part) {
-    return part < firstRows.length ? firstRows[part] : NO_ROW;
   }
 
   private Evidence decode(long row) {

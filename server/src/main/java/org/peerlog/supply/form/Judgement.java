@@ -266,12 +266,11 @@ final class Judgement {
    * was found inside it would seem to be resolved.
    */
   private Outcome markIfWithoutBill(int part, Outcome own, Outcome outcome) {
-    boolean isInDoubt = outcome.faults().stream().map(Fault::reason).anyMatch(Reason::isGapInBills);
-    return isInDoubt
-            && query.followsBills()
+    return query.followsBills()
             && bills.tally().isWhole(part)
             && !bills.hasLines(part)
             && !Evidence.meansRaw(own.basis().basis())
+            && outcome.allReasons().stream().anyMatch(Reason::isGapInBills)
         ? outcome.and(Reason.NO_BILL.saying(""))
         : outcome;
   }
@@ -291,6 +290,9 @@ final class Judgement {
 
   /** Of the waivers that accept all of the outcome's reasons, takes the one that lasts longest. */
   private Outcome waived(int part, Outcome outcome, @Nullable Value supplier, Value audited) {
+    if (!dossiers.waivers.anyCounts()) {
+      return outcome;
+    }
     record Choice(Waivers.Waiver waiver, Date lastDay) {}
     Value maker = parts.makerOf(part);
     return dossiers

@@ -1,5 +1,7 @@
 package org.peerlog.supply.form;
 
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.peerlog.datalog.value.Value;
@@ -9,13 +11,6 @@ import org.peerlog.supply.form.Reason.Fault;
 sealed interface MakerStatus {
   String BOUGHT_OUTSIDE = "bought from non-member ";
   String VOUCHES = "vouches for non-member ";
-
-  /** The standard rules' words, and the day or the name that follows them. */
-  Pattern STANDARD_WORDS =
-      Pattern.compile(
-          "((?:expired on|revoked on|not valid before) (?=[-0-9]{10}\\z)"
-              + "|(?:bought from non-member|standard not accepted:) "
-              + "|(?:no certificate|not listed by its maker)\\z)(.*)");
 
   record Certified() implements MakerStatus {}
 
@@ -35,23 +30,46 @@ sealed interface MakerStatus {
     if (words.startsWith(VOUCHES)) {
       return new Vouches(words.substring(VOUCHES.length()));
     }
-    Matcher standard = STANDARD_WORDS.matcher(words);
-    if (!standard.matches()) {
-      // A supplier's name may have a line feed.
-      Reason reason = words.startsWith(BOUGHT_OUTSIDE) ? Reason.NON_MEMBER : Reason.MAKER_OBJECTS;
-      return new Objection(ownWords(reason, status), "");
+    for (Words each : Words.ALL) {
+      if (words.startsWith(each.start)) {
+        String subject = words.substring(each.start.length());
+        if (each.mayFollow.test(subject)) {
+          return new Objection(each.reason.saying(Outcome.shortened(status)), subject);
+        }
+      }
     }
-    Reason reason =
-        switch (standard.group(1)) {
-          case "expired on " -> Reason.EXPIRED;
-          case "revoked on " -> Reason.REVOKED;
-          case "not valid before " -> Reason.NOT_YET_VALID;
-          case BOUGHT_OUTSIDE -> Reason.NON_MEMBER;
-          case "standard not accepted: " -> Reason.STANDARD_NOT_ACCEPTED;
-          case "no certificate" -> Reason.NO_CERTIFICATE;
-          default -> Reason.NOT_LISTED;
-        };
-    return new Objection(reason.saying(Outcome.shortened(status)), standard.group(2));
+    // A supplier's name may have a line feed.
+    Reason reason = words.startsWith(BOUGHT_OUTSIDE) ? Reason.NON_MEMBER : Reason.MAKER_OBJECTS;
+    return new Objection(ownWords(reason, status), "");
+  }
+
+  /** How one of the standard rules' statuses begins, and what day or name may follow. */
+  record Words(String start, Predicate<String> mayFollow, Reason reason) {
+    private static final List<Words> ALL =
+        List.of(
+            new Words("expired on ", Words::isDay, Reason.EXPIRED),
+            new Words("revoked on ", Words::isDay, Reason.REVOKED),
+            new Words("not valid before ", Words::isDay, Reason.NOT_YET_VALID),
+            new Words(BOUGHT_OUTSIDE, Words::isOneLine, Reason.NON_MEMBER),
+            new Words("standard not accepted: ", Words::isOneLine, Reason.STANDARD_NOT_ACCEPTED),
+            new Words("no certificate", String::isEmpty, Reason.NO_CERTIFICATE),
+            new Words("not listed by its maker", String::isEmpty, Reason.NOT_LISTED));
+
+    private static boolean isDay(String text) {
+      return text.length() == 10 && count(text, "-0123456789") == 10;
+    }
+
+    private static boolean isOneLine(String text) {
+      return count(text, "\n\r\u0085\u2028\u2029") == 0;
+    }
+
+    private static int count(String text, String characters) {
+      int found = 0;
+      for (int i = 0; i < text.length(); i++) {
+        found += characters.indexOf(text.charAt(i)) >= 0 ? 1 : 0;
+      }
+      return found;
+    }
   }
 
   /** Other words than the standard ones are marked, or {@code Certified} would read as a pass. */

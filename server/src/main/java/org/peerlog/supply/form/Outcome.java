@@ -146,14 +146,20 @@ record Outcome(
 
   /** The column {@code Reasons}. */
   Value reasons() {
-    return Value.of(allReasons().stream().map(Reason::code).collect(joining(" ")));
+    var codes = new StringBuilder();
+    for (Reason each : allReasons()) {
+      codes.append(codes.isEmpty() ? "" : " ").append(each.code());
+    }
+    return Value.of(codes.toString());
   }
 
   Set<Reason> allReasons() {
     var all = EnumSet.noneOf(Reason.class);
-    faults.forEach(each -> all.add(each.reason()));
-    if (all.stream().anyMatch(Reason::hidesContents)) {
-      all.add(Reason.UNKNOWN_CONTENTS);
+    for (Fault each : faults) {
+      all.add(each.reason());
+      if (each.reason().hidesContents()) {
+        all.add(Reason.UNKNOWN_CONTENTS);
+      }
     }
     return all;
   }
@@ -164,7 +170,12 @@ record Outcome(
   }
 
   boolean has(Reason reason) {
-    return faults.stream().anyMatch(each -> each.reason() == reason);
+    for (Fault each : faults) {
+      if (each.reason() == reason) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Outcome and(@Nullable Fault fault) {

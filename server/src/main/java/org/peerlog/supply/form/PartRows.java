@@ -1,5 +1,6 @@
 package org.peerlog.supply.form;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.value.Row;
@@ -11,6 +12,9 @@ import org.peerlog.datalog.value.Value;
  */
 abstract class PartRows implements KeyedRows {
   private static final Row KIND = Row.of(Value.of(EvidenceQuery.DOSSIER));
+
+  /** For a dossier that came as a whole row. Nothing is ever added to it. */
+  static final IntArrayList NO_CALLS = new IntArrayList(0);
 
   final Parts parts;
 

@@ -1,5 +1,6 @@
 package org.peerlog.supply.form;
 
+import org.peerlog.datalog.engine.collection.RowBatch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -87,7 +88,7 @@ final class QuantityTotals extends PartRows implements Summary {
   private int lines;
 
   /** The last lines' parts, which are still to be numbered. */
-  private final Parts.Group group;
+  private final RowBatch group = new RowBatch();
 
   // By line. One buyer's word that it has a part from a non-member says nothing of another's line.
   private final BitSet linesFromNonMembers = new BitSet();
@@ -132,7 +133,6 @@ final class QuantityTotals extends PartRows implements Summary {
     this.isMember = isMember;
     this.memory = memory;
     this.needsDossiers = needsDossiers;
-    group = parts.new Group();
     units = new LineUnits(parts, memory);
     linesIn = new Chains(memory);
     linesFor = new Chains(memory);
@@ -169,7 +169,7 @@ final class QuantityTotals extends PartRows implements Summary {
       case TotalsQuery.BASIS -> addBasis(row.columns(3, 1), part);
       case TotalsQuery.LINE -> addLine(row.columns(3, LINE_COLUMNS), part);
       case TotalsQuery.UNIT -> units.add(row.columns(3, LineUnits.COLUMNS), part);
-      default -> add(part, new Row().wrap(row).dropFirst(3));
+      default -> add(part, new Row().wrap(row).dropFirst(3), NO_CALLS);
     }
   }
 
@@ -179,7 +179,7 @@ final class QuantityTotals extends PartRows implements Summary {
   }
 
   @Override
-  public void add(int part, Row dossier) {
+  public void add(int part, Row dossier, IntArrayList calls) {
     int kind = dossier.leadingSmallNumber();
     if (kind == Dossiers.LOOSE_LINE) {
       addLine(dossier.columns(1, LINE_COLUMNS), part);
@@ -241,7 +241,7 @@ final class QuantityTotals extends PartRows implements Summary {
   }
 
   private void numberLines() {
-    int count = group.numberAll();
+    int count = group.addTo(parts.all);
     for (int i = 0; i < count; i++, lines++) {
       int part = group.number(i);
       components.set(lines, part);

@@ -30,6 +30,7 @@ public enum Reason {
   UNKNOWN_CONTENTS(true);
 
   private final boolean hidesContents;
+  private final String code = name().toLowerCase(Locale.ROOT);
 
   Reason() {
     this(false);
@@ -50,7 +51,7 @@ public enum Reason {
   }
 
   public String code() {
-    return name().toLowerCase(Locale.ROOT);
+    return code;
   }
 
   Fault saying(String words) {

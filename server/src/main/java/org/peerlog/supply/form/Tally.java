@@ -32,6 +32,14 @@ final class Tally {
     }
   }
 
+  /** As {@link #expect}, for a count of 0. */
+  void expectNone(int group) {
+    if (counted.get(group)) {
+      expected.set(group, CONFLICTING);
+    }
+    counted.set(group);
+  }
+
   boolean hasCount(int group) {
     return counted.get(group);
   }

@@ -104,13 +104,17 @@ final class Waivers {
     return size == count || (size == 0 && count < 0 && hasOriginAnswered);
   }
 
+  boolean anyCounts() {
+    return size > 0 && size == count;
+  }
+
   /**
    * Those that count in an audit of the product. Each may name the part's buyer or the non-member.
    *
    * @param product blank for only those that count in every audit
    */
   Stream<Waiver> find(Value part, Value maker, @Nullable Value nonMember, Value product) {
-    if (size == 0 || size != count) {
+    if (!anyCounts()) {
       return Stream.empty();
     }
     return Stream.of(maker, nonMember)

@@ -1,5 +1,9 @@
 package org.peerlog.datalog.engine;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.peerlog.datalog.engine.collection.RowSet;
+import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.fairness.Asker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +15,7 @@ import org.peerlog.datalog.value.Row;
 /** Takes any query's rows by their first two columns, and gives them whole to a listener. */
 public final class RejoinedRows implements KeyedRows {
   private final AnswerListener listener;
-  private final Map<Row, Integer> known = new HashMap<>();
-  private final List<Row> inOrder = new ArrayList<>();
+  private final RowSet keys = new RowSet(new MemoryBudget(1L << 30).open(new Asker(0, "keys")));
   int taken;
 
   public RejoinedRows(AnswerListener listener) {
@@ -25,26 +28,13 @@ public final class RejoinedRows implements KeyedRows {
   }
 
   @Override
-  public void number(Row[] keys, int count, int[] numbers) {
-    for (int i = 0; i < count; i++) {
-      numbers[i] =
-          known.computeIfAbsent(
-              keys[i].copy(),
-              key -> {
-                inOrder.add(key);
-                return inOrder.size() - 1;
-              });
-    }
+  public RowSet keys() {
+    return keys;
   }
 
   @Override
-  public Row key(int number) {
-    return inOrder.get(number);
-  }
-
-  @Override
-  public void add(int key, Row rest) {
+  public void add(int key, Row rest, IntArrayList calls) {
     taken++;
-    listener.rows(List.of(key(key).concat(rest)));
+    listener.rows(List.of(keys.row(key).concat(rest)));
   }
 }

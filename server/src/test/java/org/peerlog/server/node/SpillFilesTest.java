@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.datalog.engine.collection.RowBuffer;
-import org.peerlog.datalog.engine.collection.SpillingRowSet;
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
@@ -22,13 +22,14 @@ class SpillFilesTest {
   @Test
   void aSetThatIsLargerThanMemoryStaysExact(@TempDir Path folder) {
     try (MemoryAccount memory = account(folder)) {
-      var set = new SpillingRowSet(memory);
-      var result = new int[1];
+      memory.allowPaging();
+      var set = new RowSet(memory);
       for (int n = 0; n < 2 * ROWS; n++) {
-        set.addAll(List.of(row(n % ROWS)), 0, 1, result);
-        assertThat(result[0]).isEqualTo(n < ROWS ? n : ~(n - ROWS));
+        assertThat(set.add(0, row(n % ROWS))).isEqualTo(n < ROWS ? n : ~(n - ROWS));
       }
-      set.forEach((row, number) -> assertThat(row).isEqualTo(row(number)));
+      for (int n = 0; n < ROWS; n++) {
+        assertThat(set.row(n)).isEqualTo(row(n));
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package org.peerlog.supply.form;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -37,6 +39,11 @@ class BillsTest {
       }
 
       for (int line = 0; line < assemblies.length; line++) {
+        if (line % 3 == 0) { // Some of what is expected is right, and some is another part.
+          var likely = IntArrayList.toList(IntStream.of(components).skip(line).limit(3));
+          likely.set(random.nextInt(3), random.nextInt(PARTS));
+          bills.expect(likely);
+        }
         bills.add(assemblies[line], Row.of(Value.of(components[line]), MAKER, MAKER));
       }
       bills.numberLines();

@@ -79,7 +79,7 @@ public final class RowSet {
   }
 
   /** Starts the loads that adding rows with these hashes will need, so that they overlap. */
-  void prefetch(int[] hashes, int count) {
+  private void prefetch(int[] hashes, int count) {
     if (slotCount == 0) {
       return;
     }
@@ -97,7 +97,7 @@ public final class RowSet {
     prefetched = loaded;
   }
 
-  int add(int hash, long tag, Row key, Row row) {
+  private int add(int hash, long tag, Row key, Row row) {
     if (size >= (slotCount >> 2) * 3) {
       grow();
     }
@@ -120,15 +120,6 @@ public final class RowSet {
     return size++;
   }
 
-  /** Puts into the hash table the rows from that number on, which all came unindexed. */
-  void indexFrom(int first) {
-    grow();
-    var view = new Row();
-    for (int number = first; number < size; number++) {
-      place((long) hash(0, row(number, view)) << Integer.SIZE | (number + 1), slots, slotCount);
-    }
-  }
-
   /** The row's number, or -1 if it is absent. */
   public int find(long tag, Row row) {
     return slotCount == 0 ? -1 : (int) slots.get(slotOf(hash(tag, row), tag, row)) - 1;
@@ -147,7 +138,7 @@ public final class RowSet {
     return size;
   }
 
-  static int hash(long tag, Row key) {
+  private static int hash(long tag, Row key) {
     return (int) key.hash(HashCommon.mix(SecretSeed.VALUE + tag));
   }
 

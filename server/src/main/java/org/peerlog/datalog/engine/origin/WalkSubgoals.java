@@ -1,6 +1,7 @@
 package org.peerlog.datalog.engine.origin;
 
 import static java.util.Objects.requireNonNull;
+import static org.peerlog.datalog.value.Invariants.check;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -69,6 +70,7 @@ final class WalkSubgoals {
    * @param keys the same in every attempt
    */
   boolean startAttempt(byte[] shape, int bindingWidth, RowSet keys, Directory directory) {
+    check(directory.peerIdLimit() <= 1 << (Integer.SIZE - PEER_SHIFT), "too many peers to walk");
     unnumbered.clear();
     forEach(
         number -> states.get(number) != 0,
@@ -114,15 +116,11 @@ final class WalkSubgoals {
     return states.get(number) >>> PEER_SHIFT;
   }
 
-  Row key(int number, Row into) {
-    return requireNonNull(walk).keys.row(number, into);
-  }
-
   /** As {@link WalkEntry#subgoal} gives it. It is valid until this is next used. */
   Row subgoal(int number) {
     encoded.clear();
     encoded.putVarint(peerOf(number));
-    encoded.putRow(key(number, view).keepFirst(requireNonNull(walk).bindingWidth));
+    encoded.putRow(requireNonNull(walk).keys.row(number, view).keepFirst(walk.bindingWidth));
     return view.wrap(encoded.array(), 0, encoded.size());
   }
 

@@ -24,39 +24,16 @@ class DistinctRowsTest {
   void passesEachRowOnceThoughTheyTakeManyTimesItsMemory() {
     try (MemoryAccount memory =
         new MemoryBudget(1 << 20, new NativeSpillSpace()).open(new Asker(0, "a"))) {
+      memory.allowPaging();
       var distinct = new DistinctRows(memory);
       Set<Row> seen = new HashSet<>();
       for (int batch = 0; batch < 3000; batch++) {
         boolean hasHugeRows = batch > 1000 && batch % 500 == 0;
         List<Row> rows =
             Stream.generate(() -> row(hasHugeRows)).limit(hasHugeRows ? 5 : 100).toList();
-        assertThat(distinct.addAll(rows)).isEqualTo(rows.stream().filter(seen::add).toList());
+        assertThat(distinct.addAll(rows, false)).isEqualTo(rows.stream().filter(seen::add).toList());
       }
       assertThat(seen).hasSizeBetween(100_000, 250_000);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1 << 20, 1 << 30})
-  void aWalksDistinctRowPassesOnceThoughTablesAndLaterAttemptsRepeatIt(int memoryBytes) {
-    try (MemoryAccount memory =
-        new MemoryBudget(memoryBytes, new NativeSpillSpace()).open(new Asker(0, "a"))) {
-      var distinct = new DistinctRows(memory);
-      Set<Row> seen = new HashSet<>();
-      for (int attempt = 0; attempt < 6; attempt++) {
-        distinct.startAttempt();
-        Set<Row> walked = new HashSet<>();
-        for (int batch = 0; batch < 200; batch++) {
-          boolean isOfTables = attempt % 2 == 0 && random.nextInt(50) == 0;
-          List<Row> rows =
-              Stream.generate(() -> row(false))
-                  .limit(100)
-                  .filter(row -> isOfTables || walked.add(row))
-                  .toList();
-          assertThat(isOfTables ? distinct.addAll(rows) : distinct.addAllOfWalk(rows, true))
-              .isEqualTo(rows.stream().filter(seen::add).toList());
-        }
-      }
     }
   }
 
@@ -64,6 +41,7 @@ class DistinctRowsTest {
   void knowsWhetherAnAttemptHasFoundEachEarlierRowOnTheHeapAndOnDisk() {
     try (MemoryAccount memory =
         new MemoryBudget(1 << 20, new NativeSpillSpace()).open(new Asker(0, "a"))) {
+      memory.allowPaging();
       var distinct = new DistinctRows(memory);
       int count = 20_000;
       addAllBut(distinct, count, -1);
@@ -73,7 +51,7 @@ class DistinctRowsTest {
         count *= 2; // So the tables grow, with rows of both kinds in them.
         addAllBut(distinct, count, lacking);
         assertThat(distinct.areAllOfThisAttempt()).isFalse();
-        assertThat(distinct.addAll(List.of(Row.of(Value.of(lacking))))).isEmpty();
+        assertThat(distinct.addAll(List.of(Row.of(Value.of(lacking))), false)).isEmpty();
         assertThat(distinct.areAllOfThisAttempt()).isTrue();
       }
     }
@@ -82,7 +60,7 @@ class DistinctRowsTest {
   private static void addAllBut(DistinctRows distinct, int count, int lacking) {
     for (int number = 0; number < count; number++) {
       if (number != lacking) {
-        distinct.addAll(List.of(Row.of(Value.of(number))));
+        distinct.addAll(List.of(Row.of(Value.of(number))), false);
       }
     }
   }

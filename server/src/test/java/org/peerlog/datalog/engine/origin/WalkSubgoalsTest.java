@@ -1,5 +1,11 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.peerlog.datalog.engine.collection.RowSet;
+import java.util.stream.IntStream;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.NodeAddress;
+import org.peerlog.datalog.directory.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -16,34 +22,37 @@ import org.peerlog.datalog.value.Value;
 
 class WalkSubgoalsTest {
   private static final byte[] SHAPE = {1};
+  private static final Directory DIRECTORY =
+      new Directory(
+          1,
+          IntStream.range(0, 2).mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, "")).toList(),
+          IntStream.range(0, 400).mapToObj(i -> new Peer(i, Value.of("p" + i), 0, 1)).toList());
 
   @Test
   void aNewAttemptTakesUpExactlyWhatIsNotDoneThoughMostOfItIsOnDisk() {
     try (MemoryAccount memory =
         new MemoryBudget(2 << 20, new NativeSpillSpace()).open(new Asker(0, "a"))) {
+      memory.allowPaging();
       var subgoals = new WalkSubgoals(memory);
-      assertThat(subgoals.startAttempt(SHAPE)).isTrue();
+      var keys = new RowSet(memory);
+      assertThat(subgoals.startAttempt(SHAPE, 1, keys, DIRECTORY)).isTrue();
       Map<Row, Integer> undone = new HashMap<>();
-      var group = new EntryGroup();
+      var numbers = new IntArrayList();
       for (int part = 0; part < 200_000; part++) {
+        Row binding = Row.of(Value.of("part number " + part));
         byte[] entry =
-            WalkEntry.write(
-                    new ByteWriter(32),
-                    WalkSubgoals.BOTH,
-                    part % 400,
-                    Row.of(Value.of("part number " + part)))
-                .toArray();
-        assertThat(group.read(new WalkEntry(entry, entry.length, 1))).isTrue();
-        subgoals.number(group);
+            WalkEntry.write(new ByteWriter(32), WalkSubgoals.BOTH, part % 400, binding).toArray();
+        subgoals.number(part % 400, binding, numbers);
+        subgoals.finishNumbering(numbers);
         int done = part % 4;
-        subgoals.advance(group.numbers[0], WalkSubgoals.BOTH, WalkSubgoals.BOTH, done);
+        subgoals.advance(numbers.getInt(part), WalkSubgoals.BOTH, WalkSubgoals.BOTH, done);
         if (done != WalkSubgoals.BOTH) {
           undone.put(new Row(entry, 1, entry.length), WalkSubgoals.BOTH & ~done);
         }
       }
       assertThat(subgoals.hasUntaken()).isFalse();
 
-      assertThat(subgoals.startAttempt(SHAPE)).isTrue();
+      assertThat(subgoals.startAttempt(SHAPE, 1, keys, DIRECTORY)).isTrue();
       Map<Row, Integer> visited = new HashMap<>();
       subgoals.forEachUntaken(
           (subgoal, each) -> visited.put(subgoal.copy(), subgoals.takeForVisit(each)));
