@@ -1,5 +1,21 @@
 package org.peerlog.datalog.engine;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Collections;
+import org.peerlog.keelworks.Rules;
+import org.peerlog.keelworks.Practice;
+import org.peerlog.keelworks.graph.Parts;
+import org.peerlog.client.StandardRules;
+import org.peerlog.supply.form.Form;
+import org.peerlog.supply.form.Summary;
+import org.peerlog.supply.form.SummaryAnswer;
+import org.peerlog.datalog.plan.Evidence;
+import org.peerlog.datalog.engine.api.Queries;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.engine.collection.RowBuffer;
+import org.peerlog.datalog.value.RowBlock;
+import org.peerlog.datalog.value.Date;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sun.management.ThreadMXBean;
@@ -64,13 +80,15 @@ import org.peerlog.supply.sweep.SweepGuard;
  * <p>Arguments: a folder for the stores, which are loaded once; the number of nodes; the number of
  * rounds; and "audits", or the names of guards. With {@code -Dcache=0}, every subgoal is expanded
  * afresh. With {@code -DmanyLoops=true}, the graph is the variant with thousands of loops, which
- * needs a folder of its own.
+ * needs a folder of its own. So does {@code -Drules=STANDARD}, under which "forms" asks the audits
+ * as the form {@code upstream}.
  */
 public final class EngineBenchmark implements Snapshots {
   static final Keelworks WORLD =
       new Keelworks(
           Long.getLong("seed", 1),
-          new Scale(400, Long.getLong("facts", 20_000_000), 0, Boolean.getBoolean("manyLoops")));
+          new Scale(400, Long.getLong("facts", 20_000_000), 0, Boolean.getBoolean("manyLoops")),
+          Rules.valueOf(System.getProperty("rules", "BENCHMARK")));
   private static final int AUDITS = 200;
   private static final long CACHE_BYTES = Long.getLong("cache", 128 << 20);
   private static final int AT_ONCE = 8;
@@ -80,7 +98,8 @@ public final class EngineBenchmark implements Snapshots {
   private final Directory directory;
   private final List<Machine> machines = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
-  private final List<Verdict.Stats> finished = new ArrayList<>();
+  private final List<Verdict.Stats> finished = Collections.synchronizedList(new ArrayList<>());
+  private final Map<String, Query> shapes = new HashMap<>();
   private long micros;
   private long frames;
 
@@ -111,8 +130,11 @@ public final class EngineBenchmark implements Snapshots {
           new EngineBenchmark(stores, Path.of(arguments[0]), Integer.parseInt(arguments[1]));
       for (String name : Arrays.asList(arguments).subList(3, arguments.length)) {
         for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
+          var audits = new Audits(WORLD, Audits.Subjects.ZIPF, 1);
           if (name.equals("audits")) {
-            benchmark.measure(name, AUDITS, new Audits(WORLD, Audits.Subjects.ZIPF, 1)::next);
+            benchmark.measure(name, AUDITS, () -> audits.next().asQuery(WORLD));
+          } else if (name.equals("forms")) {
+            benchmark.measure(name, AUDITS, audits::next);
           } else {
             Guard guard = Guard.valueOf(name.toUpperCase(Locale.ROOT));
             benchmark.measure(name, AT_ONCE, () -> guard.ask(WORLD, Guard.AIRFRAME_TIER, 0));
@@ -129,23 +151,22 @@ public final class EngineBenchmark implements Snapshots {
   }
 
   private void measure(String name, int count, Supplier<Ask> asks) {
-    List<Question> questions =
-        IntStream.range(0, count).mapToObj(_ -> read(directory, asks.get())).toList();
+    List<Runnable> questions = IntStream.range(0, count).mapToObj(_ -> asking(asks.get())).toList();
     finished.clear();
     frames = 0;
-    long nanos = THREAD.getCurrentThreadCpuTime();
-    long bytes = THREAD.getCurrentThreadAllocatedBytes();
+    long nanos = System.nanoTime();
+    long bytes = THREAD.getTotalThreadAllocatedBytes();
     for (int asked = 0; finished.size() < count; micros += 10) {
       if (asked < count && asked - finished.size() < AT_ONCE) {
-        ask(questions.get(asked++));
+        questions.get(asked++).run();
       }
       machines.get(random.nextInt(machines.size())).run();
     }
     System.out.printf(
         "%s: %.2f ms, %d KB, %d frames, %d rows, %d facts, %d tuples, %d bytes sent%n",
         name,
-        (THREAD.getCurrentThreadCpuTime() - nanos) / 1e6 / count,
-        (THREAD.getCurrentThreadAllocatedBytes() - bytes) / 1000 / count,
+        (System.nanoTime() - nanos) / 1e6 / count,
+        (THREAD.getTotalThreadAllocatedBytes() - bytes) / 1000 / count,
         frames / count,
         finished.stream().mapToLong(Verdict.Stats::rows).sum() / count,
         finished.stream().mapToLong(Verdict.Stats::factsRead).sum() / count,
@@ -154,46 +175,122 @@ public final class EngineBenchmark implements Snapshots {
   }
 
   static Question read(Directory directory, Ask ask) {
-    Program rules = Program.parse(WORLD.practice(ask.origin()).rules());
+    Program rules = Program.parse(rulesOf(ask.origin()));
+    return question(directory, ask, Query.parse(ask.text(WORLD), rules, ask.form().needsOwner()));
+  }
+
+  private static Question question(Directory directory, Ask ask, Query query) {
     return new Question(
-        directory.peers().get(ask.origin()),
+        directory.peers().get(ask.askedAt(WORLD)),
         "bench",
         ask.form().needsOwner(),
-        Query.parse(ask.text(WORLD), rules, ask.form().needsOwner()),
+        query,
         Map.of(),
         Dates.TODAY,
         Duration.ofHours(1));
   }
 
-  private void ask(Question question) {
-    var lines = new AnswerLines(List.of());
-    var listener =
-        new AnswerListener() {
-          @Override
-          public void rows(List<Row> rows) {
-            for (Row row : rows) {
-              lines.row(row);
-              if (lines.size() >= 56 << 10) {
-                var _ = lines.take();
-              }
-            }
-          }
+  private Runnable asking(Ask ask) {
+    if (!ask.isUpstreamForm(WORLD)) {
+      Question question = read(directory, ask);
+      return () -> new Request(question).start();
+    }
+    Map<String, Value> subject = Map.of("part", Value.of(Parts.name(ask.subject())));
+    Form form = Form.of(Forms.SAVED, "upstream", subject, directory);
+    Peer origin = directory.peers().get(ask.askedAt(WORLD));
+    Program rules = ((Reading.Ready) open(origin, new Pin.Latest())).snapshot().program();
+    Query shape =
+        shapes.computeIfAbsent(
+            form.shapeFor(rules),
+            text -> {
+              Query query = Query.parseShape(text, rules, false, Map.of());
+              Planner.of(rules)
+                  .share(query, Evidence.NONE, Planner.readableAt(origin.name(), rules, rules, false));
+              return query;
+            });
+    Question question = question(directory, ask, shape.about(requireNonNull(form.subject())));
+    return () -> {
+      var request = new Request(question);
+      Supplier<Summary> summary =
+          () -> requireNonNull(form.summary(origin.name(), Dates.TODAY, request.memory));
+      new SummaryAnswer(request, summary.get(), summary, origin.name(), () -> false).start(request);
+    };
+  }
 
-          @Override
-          public void verdict(Verdict verdict) {
-            if (!verdict.isComplete()) {
-              throw new AssertionError(verdict.missing());
-            }
-            var _ = lines.finish(verdict, Dates.TODAY, null, false, null);
-            finished.add(verdict.stats());
-          }
-        };
-    machines.get(question.origin().primary()).engine.ask(random.nextLong(), question, listener);
+  /** Stands for a query's admission, and for its client. */
+  private final class Request implements Queries.Admitted, Queries.Client {
+    final MemoryAccount memory = new MemoryBudget(2L << 30).open(new Asker(0, "bench"));
+    private final Question question;
+    private final long id = random.nextLong();
+    private final AnswerLines lines = new AnswerLines(List.of());
+    private final RowBuffer unsent = new RowBuffer(memory);
+
+    Request(Question question) {
+      this.question = question;
+    }
+
+    void start() {
+      start(this);
+    }
+
+    @Override
+    public void start(Queries.Client client) {
+      machines.get(question.origin().primary()).engine.ask(id, question, client);
+    }
+
+    @Override
+    public void rows(List<Row> rows) {
+      unsent.addAll(rows, this);
+      send();
+    }
+
+    @Override
+    public void block(RowBlock rows) {
+      unsent.addAll(rows, this);
+      send();
+    }
+
+    private void send() {
+      while (unsent.hasFullBlock()) {
+        lines.rows(unsent.take());
+        var _ = lines.take();
+      }
+    }
+
+    @Override
+    public void verdict(Verdict verdict) {
+      if (!verdict.isComplete()) {
+        throw new AssertionError(verdict.missing());
+      }
+      lines.rows(unsent.take());
+      var _ = lines.finish(verdict, Dates.TODAY, null, false, null);
+      finished.add(verdict.stats());
+    }
+
+    @Override
+    public long queryId() {
+      return id;
+    }
+
+    @Override
+    public void cancel() {}
+
+    @Override
+    public void confirmed() {}
+
+    @Override
+    public void refused(Queries.Busy busy) {}
+  }
+
+  private static String rulesOf(int peer) {
+    return WORLD.hasStandardRules()
+        ? StandardRules.text() + Practice.BOOKKEEPING
+        : WORLD.practice(peer).rules();
   }
 
   private static Store loaded(Store store, int peer) {
     if (store.lastVersion() == 0) {
-      store.append(List.of(store.prepare(new Write.Rules(WORLD.practice(peer).rules()), 1)));
+      store.append(List.of(store.prepare(new Write.Rules(rulesOf(peer)), 1)));
       for (Relation relation : Facts.relations(WORLD, peer)) {
         var add = Map.of(relation.id(), facts(peer, relation));
         store.append(
@@ -219,6 +316,9 @@ public final class EngineBenchmark implements Snapshots {
   }
 
   private static Value cell(String text) {
+    if (Date.parse(text) instanceof Date date) {
+      return date;
+    }
     return text.chars().allMatch(Character::isDigit)
         ? Value.of(Long.parseLong(text))
         : Value.of(text);
@@ -232,13 +332,12 @@ public final class EngineBenchmark implements Snapshots {
     Machine(int node) {
       super(() -> micros / 1000, random);
       this.node = node;
-      Map<Program, Planner> planners = new HashMap<>();
       var context =
           new SiteContext(
               node,
               () -> directory,
               EngineBenchmark.this,
-              program -> planners.computeIfAbsent(program, Planner::new),
+              Planner::of,
               _ -> {},
               SweepGuard.within(Guesses.UNLIMITED),
               EngineLimits.usual(0),

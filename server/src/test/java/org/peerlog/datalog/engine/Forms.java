@@ -32,7 +32,7 @@ import org.peerlog.supply.form.Summary;
 final class Forms {
   static final String RULES = StandardRules.text();
 
-  private static final JsonNode SAVED = savedQueries();
+  static final JsonNode SAVED = savedQueries();
 
   final Peers peers;
   private final Directory members;

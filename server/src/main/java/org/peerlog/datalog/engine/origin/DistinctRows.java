@@ -2,7 +2,7 @@ package org.peerlog.datalog.engine.origin;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.peerlog.datalog.engine.collection.RowBatch;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
@@ -36,12 +36,10 @@ final class DistinctRows {
     return found.count() == sent.size();
   }
 
-  boolean contains(Row row) {
-    return sent.find(0, row) >= 0;
-  }
-
-  boolean hasAnyThatBeginsWith(Row start) {
-    return IntStream.range(0, sent.size()).anyMatch(number -> sent.row(number).hasAt(0, start));
+  void forEach(Consumer<Row> action) {
+    for (int number = 0; number < sent.size(); number++) {
+      action.accept(sent.row(number));
+    }
   }
 
   /**

@@ -29,13 +29,14 @@ import org.peerlog.datalog.value.SecretSeed;
  */
 final class SentRows {
   private static final long NO_ROW = 0;
+  private static final long WHOLE_ROWS = 2;
   private static final int BLOCK_BYTES = 8 << 10;
 
   private final MemoryAccount memory;
   private final AnswerListener listener;
   private final DistinctRows whole;
 
-  /** By key, {@link #NO_ROW} or else a hash, which is odd. */
+  /** By key, one of the two constants, or else a hash, which is odd. */
   private final Longs firstRows;
 
   private final FoundRows foundByKey;
@@ -54,7 +55,6 @@ final class SentRows {
   /** Null if the listener takes those rows whole too. */
   private @Nullable KeyedRows keyed;
 
-  private boolean hasWholeRowsOfKind;
   private int countByKey;
   private long count;
 
@@ -78,7 +78,7 @@ final class SentRows {
       keyed = offered != null && offered.kind().equals(constants) ? offered : null;
       kind = constants;
       keyColumns = columns;
-      hasWholeRowsOfKind = constants != null && whole.hasAnyThatBeginsWith(constants);
+      whole.forEach(row -> wentByKey(row, /* isOfWalk= */ false));
     }
     return keys;
   }
@@ -98,7 +98,7 @@ final class SentRows {
    * @param calls see {@link KeyedRows#add}
    */
   boolean addByKey(int key, Row rest, IntArrayList calls) {
-    if (firstRows.get(key) != NO_ROW || (hasWholeRowsOfKind && wasSentWhole(key, rest))) {
+    if (firstRows.get(key) != NO_ROW) {
       return false;
     }
     foundByKey.add(key, /* isOfWalk= */ true);
@@ -137,7 +137,13 @@ final class SentRows {
     if (rows.isEmpty()) {
       return;
     }
-    List<Row> fresh = whole.addAll(kind == null ? rows : others(rows, kind, areOfWalk), areOfWalk);
+    List<Row> others = new ArrayList<>(rows.size());
+    for (Row row : rows) {
+      if (!wentByKey(row, areOfWalk)) {
+        others.add(row);
+      }
+    }
+    List<Row> fresh = whole.addAll(others, areOfWalk);
     if (!fresh.isEmpty()) {
       count += fresh.size();
       listener.rows(fresh);
@@ -165,28 +171,21 @@ final class SentRows {
     return whole.areAllOfThisAttempt() && foundByKey.count() == countByKey;
   }
 
-  /** Leaves out those that went by their keys. */
-  private List<Row> others(List<Row> rows, Row constants, boolean areOfWalk) {
-    List<Row> others = new ArrayList<>(rows.size());
-    for (Row row : rows) {
-      if (row.hasAt(0, constants)) {
-        view.wrap(row.bytes(), row.from() + constants.length(), row.to()).keepFirst(keyColumns);
-        int key = countByKey == 0 ? -1 : requireNonNull(keys).find(0, view);
-        if (key >= 0 && firstRows.get(key) == hashOf(view.wrap(row.bytes(), view.to(), row.to()))) {
-          foundByKey.add(key, areOfWalk);
-          continue;
-        }
-        hasWholeRowsOfKind = true;
-      }
-      others.add(row);
+  /** If it has not, then it never will. */
+  private boolean wentByKey(Row row, boolean isOfWalk) {
+    if (kind == null || !row.hasAt(0, kind)) {
+      return false;
     }
-    return others;
-  }
-
-  private boolean wasSentWhole(int key, Row rest) {
-    Row row = join(key, rest);
-    block.truncate(row.from());
-    return whole.contains(row);
+    view.wrap(row.bytes(), row.from() + kind.length(), row.to()).keepFirst(keyColumns);
+    int key = RowSet.numberOf(requireNonNull(keys).add(0, view));
+    long first = firstRows.get(key);
+    if (first == NO_ROW) {
+      firstRows.set(key, WHOLE_ROWS);
+    } else if (first == hashOf(view.wrap(row.bytes(), view.to(), row.to()))) {
+      foundByKey.add(key, isOfWalk);
+      return true;
+    }
+    return false;
   }
 
   /** Writes the whole row at the end of the block. */
