@@ -21,6 +21,8 @@ public final class Pack {
   /** Enough for the days of any date, and the length of any text. */
   private static final int MOST_DIGITS = 8;
 
+  private static final int BEYOND_DIGITS = 100_000_000;
+
   private static final int NOT_SMALL = Integer.MIN_VALUE;
 
   private static final Text EMPTY = Value.of("");
@@ -171,15 +173,22 @@ public final class Pack {
 
   private static int dropUnusualDate(Row pack) {
     byte[] bytes = pack.bytes();
-    int stop = pack.to() - 1;
-    int mark = stop - 2;
-    while (mark >= pack.from() && bytes[mark] != 0) {
-      mark--;
+    int at = pack.to() - 2;
+    int days = 0;
+    for (int unit = 1; at > pack.from() && unit < BEYOND_DIGITS && isDigit(bytes[at]); unit *= 10) {
+      days += unit * (bytes[at--] - '0');
     }
-    if (mark < pack.from() || bytes[mark + 1] != 'd' || bytes[stop] != ';') {
+    if (at <= pack.from() || at == pack.to() - 2 || bytes[pack.to() - 1] != ';') {
       return NOT_SMALL;
     }
-    int days = smallNumber(bytes, mark + 2, stop);
+    if (bytes[at] == '-') {
+      days = -days;
+      at--;
+    }
+    int mark = at - 1;
+    if (mark < pack.from() || bytes[mark] != 0 || bytes[at] != 'd') {
+      return NOT_SMALL;
+    }
     if (!Date.isInRange(days)) {
       return NOT_SMALL;
     }
@@ -215,11 +224,15 @@ public final class Pack {
     return next;
   }
 
+  private static boolean isDigit(byte letter) {
+    return letter >= '0' && letter <= '9';
+  }
+
   private static int smallNumber(byte[] bytes, int from, int to) {
     int first = bytes[from] == '-' ? from + 1 : from;
     int small = 0;
     int at = first;
-    for (; at < Math.min(to, first + MOST_DIGITS) && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
+    for (; at < Math.min(to, first + MOST_DIGITS) && isDigit(bytes[at]); at++) {
       small = 10 * small + bytes[at] - '0';
     }
     return at < to || at == first ? NOT_SMALL : first == from ? small : -small;

@@ -216,20 +216,35 @@ public final class Row {
 
   /** Whoever does not know the seed can't choose rows that hash alike. */
   public long hash(long seed) {
-    long multiplier = seed * 0x9E3779B97F4A7C15L | 1;
-    long hash = seed + length();
-    long last = 0;
-    if (length() >= Long.BYTES) {
-      for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
-        hash = fold(hash ^ word(bytes, at), multiplier);
-      }
-      last = word(bytes, to - Long.BYTES);
-    } else {
+    long secret = (seed + 1) * 0x9E3779B97F4A7C15L;
+    long hash = seed ^ 0xA0761D6478BD642FL;
+    if (length() < Long.BYTES) {
+      long all = 0;
       for (int at = from; at < to; at++) {
-        last = last << Byte.SIZE | Byte.toUnsignedInt(bytes[at]);
+        all = all << Byte.SIZE | Byte.toUnsignedInt(bytes[at]);
       }
+      hash = fold(all ^ secret, hash);
+    } else {
+      int at = from;
+      if (length() > 4 * Long.BYTES) {
+        at += (length() - 2 * Long.BYTES - 1) & -(2 * Long.BYTES);
+        hash = hashPairs(at, secret, hash);
+      }
+      // Most rows are this short, and four overlapping words cover them.
+      int last = to - Long.BYTES;
+      int second = Math.min(at + Long.BYTES, last);
+      hash = fold(word(bytes, at) ^ secret, word(bytes, second) ^ hash);
+      hash = fold(word(bytes, at + last - second) ^ secret, word(bytes, last) ^ hash);
     }
-    return fold(fold(hash ^ last, multiplier), 0xD6E8FEB86659FD93L);
+    return fold(hash + length(), 0xD6E8FEB86659FD93L);
+  }
+
+  private long hashPairs(int end, long secret, long start) {
+    long hash = start;
+    for (int at = from; at < end; at += 2 * Long.BYTES) {
+      hash = fold(word(bytes, at) ^ secret, word(bytes, at + Long.BYTES) ^ hash);
+    }
+    return hash;
   }
 
   @Override

@@ -1,22 +1,7 @@
 package org.peerlog.datalog.engine;
 
-import static java.util.Objects.requireNonNull;
-import java.util.Collections;
-import org.peerlog.keelworks.Rules;
-import org.peerlog.keelworks.Practice;
-import org.peerlog.keelworks.graph.Parts;
-import org.peerlog.client.StandardRules;
-import org.peerlog.supply.form.Form;
-import org.peerlog.supply.form.Summary;
-import org.peerlog.supply.form.SummaryAnswer;
-import org.peerlog.datalog.plan.Evidence;
-import org.peerlog.datalog.engine.api.Queries;
-import org.peerlog.datalog.memory.MemoryAccount;
-import org.peerlog.datalog.fairness.Asker;
-import org.peerlog.datalog.engine.collection.RowBuffer;
-import org.peerlog.datalog.value.RowBlock;
-import org.peerlog.datalog.value.Date;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayOutputStream;
@@ -28,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -37,20 +23,25 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.engine.collection.RowBuffer;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.site.SiteContext;
+import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
+import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.compiler.Planner;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
@@ -58,19 +49,27 @@ import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.StoreSettings;
 import org.peerlog.datalog.store.Stores;
 import org.peerlog.datalog.store.Write;
+import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.RowBlock;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Facts;
 import org.peerlog.keelworks.Guard;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Relation;
+import org.peerlog.keelworks.Rules;
+import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.keelworks.graph.Scale;
 import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.peer.store.rocks.RocksStores;
 import org.peerlog.server.http.format.AnswerLines;
+import org.peerlog.supply.form.Form;
+import org.peerlog.supply.form.Summary;
+import org.peerlog.supply.form.SummaryAnswer;
 import org.peerlog.supply.sweep.SweepGuard;
 
 /**
@@ -205,7 +204,8 @@ public final class EngineBenchmark implements Snapshots {
             text -> {
               Query query = Query.parseShape(text, rules, false, Map.of());
               Planner.of(rules)
-                  .share(query, Evidence.NONE, Planner.readableAt(origin.name(), rules, rules, false));
+                  .share(
+                      query, Evidence.NONE, Planner.readableAt(origin.name(), rules, rules, false));
               return query;
             });
     Question question = question(directory, ask, shape.about(requireNonNull(form.subject())));

@@ -52,8 +52,9 @@ public final class Bytes {
   }
 
   private void setLater(int index, byte value) {
-    if (rest == null && index < Growth.MOST_PLAIN) {
-      resize(Growth.lengthFor(index));
+    int longer = rest == null ? Growth.lengthFor(index, first.length, Byte.BYTES, memory) : 0;
+    if (longer > 0) {
+      resize(longer);
       first[index] = value;
       return;
     }

@@ -52,8 +52,9 @@ public final class Ints {
   }
 
   private void setLater(int index, int value) {
-    if (rest == null && index < Growth.MOST_PLAIN) {
-      resize(Growth.lengthFor(index));
+    int longer = rest == null ? Growth.lengthFor(index, first.length, Integer.BYTES, memory) : 0;
+    if (longer > 0) {
+      resize(longer);
       first[index] = value;
       return;
     }

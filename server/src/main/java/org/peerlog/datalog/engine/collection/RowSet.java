@@ -88,7 +88,7 @@ public final class RowSet {
     for (int i = 0; i < count; i++) {
       loaded += slots.get(hashes[i] & mask);
     }
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < count && slotCount > LARGE_TABLE_SLOTS; i++) {
       long entry = slots.get(hashes[i] & mask);
       if ((int) (entry >> Integer.SIZE) == hashes[i] && entry != 0) {
         loaded += rows.touch(locations.get((int) entry - 1));

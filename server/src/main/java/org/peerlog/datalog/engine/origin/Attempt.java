@@ -13,8 +13,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.AnswerListener;
-import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Question;
@@ -83,11 +81,7 @@ final class Attempt {
 
   /** What all the attempts of a query share. */
   record Shared(
-      long query,
-      long deadline,
-      MemoryAccount memory,
-      ResultCollector results,
-      Blame blame) {}
+      long query, long deadline, MemoryAccount memory, ResultCollector results, Blame blame) {}
 
   Attempt(CoordinatorContext context, Shared shared, Terms terms, @Nullable WalkSubgoals subgoals) {
     this.context = context;
@@ -366,7 +360,13 @@ final class Attempt {
   private void startWalk(WalkStart start) {
     walk =
         new PulledWalk(
-            start, requireNonNull(subgoals), directory, route, memory, results.rows(), new WalkListener());
+            start,
+            requireNonNull(subgoals),
+            directory,
+            route,
+            memory,
+            results.rows(),
+            new WalkListener());
     if (!walk.isAbandoned()) {
       walk.visitUntaken();
     }

@@ -1,21 +1,18 @@
 package org.peerlog.datalog.engine.origin;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.datalog.value.Invariants.check;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.memory.MemoryAccount;
-import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
@@ -92,7 +89,8 @@ final class PulledWalk {
     this.rows = new WalkRows(start, memory, sent, listener::batchForTables);
     this.listener = listener;
     this.needsEveryOwnRow = sent.needsEveryOwnRow();
-    isOfOtherShape = !subgoals.startAttempt(shape, start.shape().bindingWidth(), rows.keys, directory);
+    isOfOtherShape =
+        !subgoals.startAttempt(shape, start.shape().bindingWidth(), rows.keys, directory);
     isAbandoned = isOfOtherShape;
   }
 

@@ -17,10 +17,9 @@
  *       that keys its rows keeps the subgoals itself, on the request's account.
  *   <li>{@code Beat}, {@code PullPolicy}, {@code PulledWalk.callers}: the directory's nodes and
  *       peers.
- *   <li>{@code ResultCollector.shares}, {@code DistinctRows}, {@code RowBuffer}: the query's
- *       account, and the node's space for spilled rows.
- *   <li>{@code MissingPeers}, {@code Debts}, {@code DistinctKeyedRows}, {@code FoundRows}, {@code
- *       KeyedSubgoals}: the query's account.
+ *   <li>{@code ResultCollector.shares}, {@code SentRows}, {@code DistinctRows}, {@code RowBuffer}:
+ *       the query's account, and the node's space for spilled rows.
+ *   <li>{@code MissingPeers}, {@code Debts}, {@code FoundRows}: the query's account.
  *   <li>{@code Attempt.absent}, {@code heardFrom}: the directory's peers, and {@code
  *       ResultCollector.shares}.
  *   <li>{@code RoutePlanner.unhealed}: one for each link that a site has used and reported.
