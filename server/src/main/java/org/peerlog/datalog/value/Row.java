@@ -216,7 +216,7 @@ public final class Row {
 
   /** Whoever does not know the seed can't choose rows that hash alike. */
   public long hash(long seed) {
-    long secret = (seed + 1) * 0x9E3779B97F4A7C15L;
+    long secret = (seed ^ 0xE7037ED1A0B428DBL) * 0x9E3779B97F4A7C15L;
     long hash = seed ^ 0xA0761D6478BD642FL;
     if (length() < Long.BYTES) {
       long all = 0;

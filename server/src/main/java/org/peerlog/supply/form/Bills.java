@@ -27,6 +27,9 @@ import org.peerlog.datalog.value.Value;
 final class Bills {
   static final int COLUMNS = 3;
 
+  /** Among so many calls, a line is looked for even if it is out of their order. */
+  private static final int FEW_CALLS = 12;
+
   private final Parts parts;
   private final MemoryAccount memory;
   private final Tally tally;
@@ -53,9 +56,6 @@ final class Bills {
   private final RowBatch unnumbered = new RowBatch();
   private final int[] usesOfUnnumbered = new int[RowBatch.SIZE];
 
-  // The parts that the next lines are likely to name, from that place on.
-  private IntArrayList likely = PartRows.NO_CALLS;
-  private int nextLikely;
   private final Row view = new Row();
 
   /** By assembly: 0, or one more than the first part of its bill that was not reached. */
@@ -87,10 +87,53 @@ final class Bills {
     return tally;
   }
 
-  /** The next lines probably name these parts, in this order. One that does needs no search. */
-  void expect(IntArrayList named) {
-    likely = named;
-    nextLikely = 0;
+  /**
+   * Adds a whole pack of lines with no search for their parts, if each is of one of those parts,
+   * from its own maker. Otherwise it adds none, and returns false.
+   */
+  boolean addCalled(int assembly, Row pack, IntArrayList calls) {
+    int count = calls.size();
+    int mostTries = count <= FEW_CALLS ? count : 1;
+    int use = uses;
+    int call = 0;
+    boolean namesAnother = false;
+    for (int at = pack.from(); at < pack.to(); use++) {
+      int part = -1;
+      int length = 0;
+      for (int tries = 0; length == 0; tries++) {
+        if (tries == mostTries) {
+          return false;
+        }
+        part = calls.getInt(call);
+        call = call + 1 == count ? 0 : call + 1;
+        length = lengthOfLine(parts.row(part, view), pack, at);
+      }
+      at += length;
+      assemblies.set(use, assembly);
+      components.set(use, part);
+      namesAnother |= part != assembly;
+    }
+    uses = use;
+    if (namesAnother) {
+      withLines.set(assembly);
+    }
+    return true;
+  }
+
+  /** It is 0 unless the pack has that part there, and its maker twice, all as short texts. */
+  private static int lengthOfLine(Row part, Row pack, int at) {
+    byte[] key = part.bytes();
+    int nameLength = key[part.from()];
+    int makerLength = part.length() - nameLength;
+    int length = part.length() + makerLength;
+    return nameLength > 0
+            && key[part.from() + nameLength] == makerLength
+            && length <= pack.to() - at
+            && part.isAt(pack.bytes(), at)
+            && Row.areEqual(
+                key, part.from() + nameLength, pack.bytes(), at + part.length(), makerLength)
+        ? length
+        : 0;
   }
 
   /** Only a part's own maker can say that it bought the part from a non-member. */
@@ -104,14 +147,6 @@ final class Bills {
       noteSupplier(use, assembly, line);
     }
     assemblies.set(use, assembly);
-    if (nextLikely < likely.size()) {
-      int part = likely.getInt(nextLikely++);
-      if (parts.row(part, view).length() == supplier - line.from()
-          && view.isAt(bytes, line.from())) {
-        setComponent(use, assembly, part);
-        return;
-      }
-    }
     usesOfUnnumbered[unnumbered.size()] = use;
     if (unnumbered.add(bytes, line.from(), supplier)) {
       numberLines();
@@ -129,17 +164,14 @@ final class Bills {
     int count = unnumbered.addTo(parts.all);
     for (int i = 0; i < count; i++) {
       int use = usesOfUnnumbered[i];
-      setComponent(use, assemblyOf(use), unnumbered.number(i));
-    }
-  }
-
-  private void setComponent(int use, int assembly, int component) {
-    components.set(use, component);
-    if (suppliers.get(use) != 0) {
-      boughtOutside.set(component);
-    }
-    if (component != assembly) {
-      withLines.set(assembly);
+      int component = unnumbered.number(i);
+      components.set(use, component);
+      if (suppliers.get(use) != 0) {
+        boughtOutside.set(component);
+      }
+      if (component != assemblyOf(use)) {
+        withLines.set(assemblyOf(use));
+      }
     }
   }
 

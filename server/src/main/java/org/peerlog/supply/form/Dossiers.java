@@ -37,6 +37,7 @@ final class Dossiers extends PartRows {
 
   private final MemoryAccount memory;
   private final boolean looksAhead;
+  private final boolean followsBills;
   private final BitSet sparse = new BitSet();
   private final BitSet ofBothKinds = new BitSet();
   private @Nullable EvidenceRows repeatedEvidence;
@@ -53,6 +54,7 @@ final class Dossiers extends PartRows {
     super(new Parts(memory));
     this.memory = memory;
     looksAhead = query.withinDays() != null;
+    followsBills = query.followsBills();
     evidence = new EvidenceRows(memory);
     bills = new Bills(parts, memory);
     holders = new Holders(memory);
@@ -61,7 +63,7 @@ final class Dossiers extends PartRows {
     waivers = new Waivers(memory);
     roots = new RowSet(memory);
     packsOfStandards = new RowSet(memory);
-    addLine = query.followsBills() ? (row, part) -> bills.add(part, row) : (_, _) -> {};
+    addLine = followsBills ? (row, part) -> bills.add(part, row) : (_, _) -> {};
   }
 
   /** The last lines count only after {@link Bills#numberLines}. */
@@ -77,7 +79,6 @@ final class Dossiers extends PartRows {
   @Override
   public void add(int part, Row dossier, IntArrayList calls) {
     parts.reach(part);
-    bills.expect(calls);
     switch (dossier.leadingSmallNumber()) {
       case SUMMARY -> {
         column.wrap(dossier).keepFirst(1);
@@ -89,10 +90,7 @@ final class Dossiers extends PartRows {
         if (column.nextIn(dossier, 1).equals(WITHHELD)) {
           sparse.set(part);
         }
-        expect(
-            bills.tally(),
-            part,
-            PackReader.isPack(column) && packs.read(part, column, Bills.COLUMNS, addLine) >= 0);
+        expect(bills.tally(), part, PackReader.isPack(column) && addLines(part, calls));
         if (looksAhead) {
           addStandards(parts.encodedMakerOf(part), column.nextIn(dossier, 1));
         }
@@ -104,6 +102,12 @@ final class Dossiers extends PartRows {
       case LOOSE_LINE -> addLooseLine(part, dossier.columns(1, Bills.COLUMNS));
       default -> {} // The query has acted on it.
     }
+  }
+
+  /** Returns false if the column's pack is malformed. */
+  private boolean addLines(int part, IntArrayList calls) {
+    return (followsBills && bills.addCalled(part, packs.textOf(column), calls))
+        || packs.read(part, column, Bills.COLUMNS, addLine) >= 0;
   }
 
   /** Whether a part's second summary is of the other kind, and has the same evidence. */

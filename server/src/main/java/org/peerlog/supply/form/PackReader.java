@@ -1,7 +1,6 @@
 package org.peerlog.supply.form;
 
 import java.util.function.ObjIntConsumer;
-import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Pack;
@@ -12,7 +11,6 @@ final class PackReader {
   private final ByteWriter scratch = new ByteWriter(128);
   private final Row values = new Row();
   private final Row row = new Row();
-  private final ByteReader text = row.reader();
 
   /** Whether the cell is a text. Otherwise it may count rows that come by themselves. */
   static boolean isPack(Row cell) {
@@ -21,8 +19,11 @@ final class PackReader {
 
   /** A view of the pack itself, which is valid until this reader is next used. */
   Row textOf(Row cell) {
-    int length = text.wrap(cell).getInt() - 1;
-    return values.wrap(cell.bytes(), cell.to() - length, cell.to());
+    int lastOfLength = cell.from();
+    while (cell.bytes()[lastOfLength] < 0) {
+      lastOfLength++;
+    }
+    return values.wrap(cell.bytes(), lastOfLength + 1, cell.to());
   }
 
   /** Gives each row with the part's number. Returns how many, or -1 if the pack is malformed. */

@@ -192,7 +192,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private void deliver(Verdict verdict) {
     List<Missing> missing = new ArrayList<>(verdict.missing());
     long delivered = 0;
-    var counts = new Counts(0, 0, 0);
+    var counts = new Counts();
     try {
       if (verdict.isComplete() && takenBytes > SMALL_BYTES) {
         confirmed(); // So that the rows can leave while more are made.
@@ -205,13 +205,13 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
           throw new CancellationException();
         }
         int count = 0;
-        Counts unsent = counts;
+        var unsent = new Counts();
         for (block.clear(); block.size() < BATCH_BYTES && rows.hasNext(); count++) {
-          unsent = unsent.plus(rows.writeNext(block));
+          unsent.add(rows.writeNext(block));
         }
         client().block(new RowBlock(block.array(), block.size(), count));
         delivered += count;
-        counts = unsent;
+        counts.add(unsent);
       }
     } catch (MemoryLimitException e) {
       drop(e);
@@ -233,14 +233,21 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
                 missing, verdict.versions(), stats, verdict.work(), summary.isOrdered(), judged));
   }
 
-  private record Counts(long passed, long accepted, long findings) {
-    Counts plus(@Nullable Result result) {
-      return switch (result) {
-        case PASS -> new Counts(passed + 1, accepted, findings);
-        case ACCEPTED -> new Counts(passed, accepted + 1, findings);
-        case FINDING -> new Counts(passed, accepted, findings + 1);
-        case null -> this;
-      };
+  private static final class Counts {
+    long passed;
+    long accepted;
+    long findings;
+
+    void add(@Nullable Result result) {
+      passed += result == Result.PASS ? 1 : 0;
+      accepted += result == Result.ACCEPTED ? 1 : 0;
+      findings += result == Result.FINDING ? 1 : 0;
+    }
+
+    void add(Counts more) {
+      passed += more.passed;
+      accepted += more.accepted;
+      findings += more.findings;
     }
 
     Verdict.Judged of(Findings form) {

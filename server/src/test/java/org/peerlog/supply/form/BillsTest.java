@@ -2,10 +2,8 @@ package org.peerlog.supply.form;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.datalog.memory.MemoryAccount;
@@ -39,11 +37,6 @@ class BillsTest {
       }
 
       for (int line = 0; line < assemblies.length; line++) {
-        if (line % 3 == 0) { // Some of what is expected is right, and some is another part.
-          var likely = IntArrayList.toList(IntStream.of(components).skip(line).limit(3));
-          likely.set(random.nextInt(3), random.nextInt(PARTS));
-          bills.expect(likely);
-        }
         bills.add(assemblies[line], Row.of(Value.of(components[line]), MAKER, MAKER));
       }
       bills.numberLines();
