@@ -1,5 +1,6 @@
 package org.peerlog.supply.form;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,6 @@ final class Dossiers extends PartRows {
   /** In place of a pack: the origin asks for these rows itself. */
   static final Row WITHHELD = Row.of(Value.of(-1));
 
-  private static final Value NO_LOOSE_ROWS = Value.of(0);
-
   final EvidenceRows evidence;
   final Bills bills;
   final Holders holders;
@@ -38,6 +37,7 @@ final class Dossiers extends PartRows {
 
   private final MemoryAccount memory;
   private final boolean looksAhead;
+  private final boolean followsBills;
   private final BitSet sparse = new BitSet();
   private final BitSet ofBothKinds = new BitSet();
   private @Nullable EvidenceRows repeatedEvidence;
@@ -54,6 +54,7 @@ final class Dossiers extends PartRows {
     super(new Parts(memory));
     this.memory = memory;
     looksAhead = query.withinDays() != null;
+    followsBills = query.followsBills();
     evidence = new EvidenceRows(memory);
     bills = new Bills(parts, memory);
     holders = new Holders(memory);
@@ -62,21 +63,21 @@ final class Dossiers extends PartRows {
     waivers = new Waivers(memory);
     roots = new RowSet(memory);
     packsOfStandards = new RowSet(memory);
-    addLine = query.followsBills() ? (row, part) -> bills.add(part, row) : (_, _) -> {};
+    addLine = followsBills ? (row, part) -> bills.add(part, row) : (_, _) -> {};
   }
 
   /** The last lines count only after {@link Bills#numberLines}. */
   void add(Row row) {
     int kind = row.leadingSmallNumber();
     if (kind == EvidenceQuery.DOSSIER) {
-      add(partIn(row), view.wrap(row).dropFirst(1 + KEY_COLUMNS));
+      add(partIn(row), view.wrap(row).dropFirst(1 + KEY_COLUMNS), NO_CALLS);
     } else {
       addOther(kind, row);
     }
   }
 
   @Override
-  public void add(int part, Row dossier) {
+  public void add(int part, Row dossier, IntArrayList calls) {
     parts.reach(part);
     switch (dossier.leadingSmallNumber()) {
       case SUMMARY -> {
@@ -89,10 +90,7 @@ final class Dossiers extends PartRows {
         if (column.nextIn(dossier, 1).equals(WITHHELD)) {
           sparse.set(part);
         }
-        expect(
-            bills.tally(),
-            part,
-            PackReader.isPack(column) && packs.read(part, column, Bills.COLUMNS, addLine) >= 0);
+        expect(bills.tally(), part, PackReader.isPack(column) && addLines(part, calls));
         if (looksAhead) {
           addStandards(parts.encodedMakerOf(part), column.nextIn(dossier, 1));
         }
@@ -104,6 +102,12 @@ final class Dossiers extends PartRows {
       case LOOSE_LINE -> addLooseLine(part, dossier.columns(1, Bills.COLUMNS));
       default -> {} // The query has acted on it.
     }
+  }
+
+  /** Returns false if the column's pack is malformed. */
+  private boolean addLines(int part, IntArrayList calls) {
+    return (followsBills && bills.addCalled(part, packs.textOf(column), calls))
+        || packs.read(part, column, Bills.COLUMNS, addLine) >= 0;
   }
 
   /** Whether a part's second summary is of the other kind, and has the same evidence. */
@@ -130,7 +134,7 @@ final class Dossiers extends PartRows {
   /** Unless the column was a sound pack, it counts loose rows. A malformed pack is no count. */
   private void expect(Tally tally, int part, boolean wasSoundPack) {
     if (wasSoundPack) {
-      tally.expect(part, NO_LOOSE_ROWS);
+      tally.expectNone(part);
     } else if (!column.equals(WITHHELD)) {
       tally.expect(part, column.reader().getValue());
     }

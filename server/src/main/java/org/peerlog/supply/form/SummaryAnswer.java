@@ -2,6 +2,7 @@ package org.peerlog.supply.form;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -14,6 +15,7 @@ import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.api.Wait;
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.value.ByteWriter;
@@ -141,28 +143,18 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
 
     @Override
-    public void number(Row[] keys, int count, int[] numbers) {
-      try {
-        inner.number(keys, count, numbers);
-      } catch (MemoryLimitException e) {
-        drop(e);
-        throw e;
-      }
+    public RowSet keys() {
+      return inner.keys();
     }
 
     @Override
-    public Row key(int number) {
-      return inner.key(number);
-    }
-
-    @Override
-    public void add(int key, Row rest) {
+    public void add(int key, Row rest, IntArrayList calls) {
       if (isDropped) {
         return;
       }
       try {
         takenBytes += USUAL_KEY_BYTES + rest.length();
-        inner.add(key, rest);
+        inner.add(key, rest, calls);
       } catch (MemoryLimitException e) {
         drop(e);
         throw e;
@@ -200,7 +192,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private void deliver(Verdict verdict) {
     List<Missing> missing = new ArrayList<>(verdict.missing());
     long delivered = 0;
-    var counts = new Counts(0, 0, 0);
+    var counts = new Counts();
     try {
       if (verdict.isComplete() && takenBytes > SMALL_BYTES) {
         confirmed(); // So that the rows can leave while more are made.
@@ -213,13 +205,13 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
           throw new CancellationException();
         }
         int count = 0;
-        Counts unsent = counts;
+        var unsent = new Counts();
         for (block.clear(); block.size() < BATCH_BYTES && rows.hasNext(); count++) {
-          unsent = unsent.plus(rows.writeNext(block));
+          unsent.add(rows.writeNext(block));
         }
         client().block(new RowBlock(block.array(), block.size(), count));
         delivered += count;
-        counts = unsent;
+        counts.add(unsent);
       }
     } catch (MemoryLimitException e) {
       drop(e);
@@ -241,14 +233,21 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
                 missing, verdict.versions(), stats, verdict.work(), summary.isOrdered(), judged));
   }
 
-  private record Counts(long passed, long accepted, long findings) {
-    Counts plus(@Nullable Result result) {
-      return switch (result) {
-        case PASS -> new Counts(passed + 1, accepted, findings);
-        case ACCEPTED -> new Counts(passed, accepted + 1, findings);
-        case FINDING -> new Counts(passed, accepted, findings + 1);
-        case null -> this;
-      };
+  private static final class Counts {
+    long passed;
+    long accepted;
+    long findings;
+
+    void add(@Nullable Result result) {
+      passed += result == Result.PASS ? 1 : 0;
+      accepted += result == Result.ACCEPTED ? 1 : 0;
+      findings += result == Result.FINDING ? 1 : 0;
+    }
+
+    void add(Counts more) {
+      passed += more.passed;
+      accepted += more.accepted;
+      findings += more.findings;
     }
 
     Verdict.Judged of(Findings form) {
