@@ -13,8 +13,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.AnswerListener;
-import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Question;
@@ -67,7 +65,6 @@ final class Attempt {
   /** The node that each peer has reported from. */
   private final Map<Integer, Integer> heardFrom = new LinkedHashMap<>();
 
-  private final AnswerListener listener;
   private final Blame blame;
 
   /** Null if the query may have no walk. */
@@ -84,12 +81,7 @@ final class Attempt {
 
   /** What all the attempts of a query share. */
   record Shared(
-      long query,
-      long deadline,
-      MemoryAccount memory,
-      ResultCollector results,
-      AnswerListener listener,
-      Blame blame) {}
+      long query, long deadline, MemoryAccount memory, ResultCollector results, Blame blame) {}
 
   Attempt(CoordinatorContext context, Shared shared, Terms terms, @Nullable WalkSubgoals subgoals) {
     this.context = context;
@@ -97,7 +89,6 @@ final class Attempt {
     this.deadline = shared.deadline;
     this.memory = shared.memory;
     this.results = shared.results;
-    this.listener = shared.listener;
     this.blame = shared.blame;
     this.subgoals = subgoals;
     this.batchRelay = new BatchRelay(context.beat(), context.pullPolicy().isNetworkSlow());
@@ -195,7 +186,7 @@ final class Attempt {
       if (!mayBeTooNew) {
         paths.receive(sender, applied.paths(), batchRelay::addLetter);
       }
-      results.deliver(applied.rows(), listener);
+      results.deliver(applied.rows());
       load.progress(sender, applied.criticalPath().load());
     }
     visitUntakenIfIdle();
@@ -369,7 +360,13 @@ final class Attempt {
   private void startWalk(WalkStart start) {
     walk =
         new PulledWalk(
-            start, requireNonNull(subgoals), directory, route, memory, new WalkListener());
+            start,
+            requireNonNull(subgoals),
+            directory,
+            route,
+            memory,
+            results.rows(),
+            new WalkListener());
     if (!walk.isAbandoned()) {
       walk.visitUntaken();
     }
@@ -468,23 +465,6 @@ final class Attempt {
   }
 
   private final class WalkListener implements PulledWalk.Listener {
-    private final @Nullable KeyedRows keyed = listener.keyedRows();
-
-    @Override
-    public @Nullable KeyedRows keyedRows() {
-      return keyed;
-    }
-
-    @Override
-    public boolean rowByKey(int key, Row rest) {
-      return results.deliverByKey(key, rest, requireNonNull(keyed));
-    }
-
-    @Override
-    public void rows(List<Row> rows, boolean areDistinct) {
-      results.deliverOfWalk(rows, areDistinct, listener);
-    }
-
     @Override
     public void batchForTables(byte[] batch) {
       long message = nextId++;
@@ -496,11 +476,6 @@ final class Attempt {
     @Override
     public void due(int node, Row subgoal, int number) {
       batchRelay.addCall(node, subgoal, number, appliedPath);
-    }
-
-    @Override
-    public boolean needsEveryOwnRow() {
-      return listener.needsEveryOwnRow();
     }
 
     @Override
