@@ -95,7 +95,7 @@ public final class Engine {
             scheduler,
             this::openAccount,
             this::finishAt);
-    this.mappings = new MapperHost(context, coordinatorContext);
+    this.mappings = new MapperHost(context, coordinatorContext, host);
   }
 
   /** For a query that no admission watches. */
@@ -205,7 +205,7 @@ public final class Engine {
 
   /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
-    return Math.min(timers.nextDueAt(), mappings.mapper.wakesAt());
+    return Math.min(timers.nextDueAt(), mappings.learner.wakesAt());
   }
 
   /** Runs the timers that are due, and then gives one slice to a query or to the mapper. */
@@ -227,12 +227,12 @@ public final class Engine {
   /** The last call before the node stops: the disclosure log and the hints get all they lack. */
   public void stop() {
     sites.disclose();
-    mappings.mapper.stop();
+    mappings.learner.stop();
   }
 
   /** Takes in steps from another of this node's engines. */
   public void learn(Message.Mapping steps) {
-    mappings.mapper.receive(context.node(), steps);
+    mappings.learner.receive(context.node(), steps);
   }
 
   /** How long a new query would wait here, unless the queue is only a burst. */
@@ -283,7 +283,7 @@ public final class Engine {
       case Message.PathReplies replies -> sites.receive(node, replies);
       case Message.Mapping steps -> {
         if (host.learnsPaths()) {
-          mappings.mapper.receive(node, steps);
+          mappings.learner.receive(node, steps);
         } else if (node == context.node()) {
           host.passToLearner(steps);
         }

@@ -2,6 +2,8 @@ package org.peerlog.datalog.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import org.peerlog.datalog.engine.path.Learner;
+import org.peerlog.datalog.store.UnreadableException;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +28,18 @@ import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Date;
 
-/** Runs a {@link Mapper} in an engine, within the same limits of memory and fuel as a query. */
+/** Runs a {@link Learner} in an engine, within the same limits of memory and fuel as a query. */
 final class MapperHost implements MappingContext {
   private static final Asker ASKER = new Asker(Asker.STRANGERS, Mapper.ASKER);
 
   /** A busy hub would otherwise hold up the learning of every loop that passes through it. */
   private static final int QUERY_TURNS_PER_OWN = 32;
 
-  final Mapper mapper;
+  final Learner learner;
 
   private final SiteContext context;
   private final CoordinatorContext engine;
+  private final EngineHost host;
 
   /** Its cache is empty, so that mappings don't displace what queries have put in theirs. */
   private final Workspace workspace = new Workspace(new ExpansionCache(0, 0));
@@ -47,15 +50,16 @@ final class MapperHost implements MappingContext {
 
   private record Opened(int peer, Date today) {}
 
-  MapperHost(SiteContext context, CoordinatorContext engine) {
+  MapperHost(SiteContext context, CoordinatorContext engine, EngineHost host) {
     this.context = context;
     this.engine = engine;
-    this.mapper = new Mapper(context.hints(), this);
+    this.host = host;
+    this.learner = new Learner(context.hints(), this, host.learnsPaths());
   }
 
-  /** Whether the next turn is the mapper's. Call it once for each turn. */
+  /** Whether the next turn is the learner's. Call it once for each turn. */
   boolean takesTurn(boolean doQueriesWait) {
-    return mapper.wakesAt() <= nowMillis()
+    return learner.wakesAt() <= nowMillis()
         && (!doQueriesWait || ++turnsPassedUp > QUERY_TURNS_PER_OWN);
   }
 
@@ -63,8 +67,8 @@ final class MapperHost implements MappingContext {
     turnsPassedUp = 0;
     try (MemoryAccount account = context.memory().open(ASKER)) {
       memory = account;
-      Fuel.runPaidBy(new SliceFuel(account, workspace::spendInExpansion, () -> 0), mapper::work);
-    } catch (MemoryLimitException | FaultException _) {
+      Fuel.runPaidBy(new SliceFuel(account, workspace::spendInExpansion, () -> 0), learner::work);
+    } catch (MemoryLimitException | FaultException | UnreadableException _) {
       // A mapping may end anywhere, and queries will meet the same trouble and report it.
     } finally {
       opened.clear();
@@ -107,12 +111,27 @@ final class MapperHost implements MappingContext {
   }
 
   @Override
+  public long workMillis() {
+    return host.workMillis();
+  }
+
+  @Override
+  public int busyPercent() {
+    return host.busyPercent();
+  }
+
+  @Override
+  public @Nullable Snapshot latest(Peer peer) {
+    return engine.latest(peer);
+  }
+
+  @Override
   public long randomLong() {
     return engine.freshId();
   }
 
   private @Nullable PeerContext openLatest(Peer peer, Date today) {
-    if (!(context.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready(Snapshot at))) {
+    if (!(latest(peer) instanceof Snapshot at)) {
       return null;
     }
     var query =

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.store;
 
+import java.util.stream.IntStream;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
@@ -13,4 +14,14 @@ import org.peerlog.datalog.value.Value;
  */
 public record Page(Value[] cells, int rows, @Nullable Supplier<Page> rest) {
   public static final Page EMPTY = new Page(Value.NONE, 0, null);
+
+  /** These rows and the rest, with only the distinct values that each page has in that column. */
+  Page firstColumn() {
+    Value[] values =
+        IntStream.range(0, rows)
+            .mapToObj(row -> cells[row * (cells.length / rows)])
+            .distinct()
+            .toArray(Value[]::new);
+    return new Page(values, values.length, rest == null ? null : () -> rest.get().firstColumn());
+  }
 }

@@ -1,5 +1,7 @@
 package org.peerlog.datalog.store;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Index;
@@ -114,6 +116,27 @@ public interface Snapshot {
    */
   default SortedPage readSorted(String relation, byte @Nullable [] from, int mostFacts) {
     throw new UnsupportedOperationException("only a store's own snapshots are sorted");
+  }
+
+  /**
+   * The values in the first column of a relation, as pages of one column, in which a value may
+   * repeat. It goes past every cache.
+   *
+   * @param index the relation's first
+   * @throws UnreadableException rather than ever give a wrong or short page
+   */
+  default Page scanLeads(Index index) {
+    return read(index, Value.NONE).firstColumn();
+  }
+
+  /**
+   * The values in the first column of the facts that were added to a relation after that version.
+   * Null if they are not known, as after a large write.
+   *
+   * @param index the relation's first
+   */
+  default @Nullable List<Value> leadsWrittenSince(Index index, long earlier) {
+    return null;
   }
 
   /**

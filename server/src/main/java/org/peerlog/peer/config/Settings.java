@@ -185,6 +185,17 @@ public final class Settings {
               Config::getStringList,
               _ -> true));
 
+  public static final Setting<Boolean> PATHS_PROBE =
+      add(
+          new Setting<>(
+              "paths.probe",
+              "true",
+              "Whether this node's peers follow their own bills when idle, to find loops before an"
+                  + " audit meets them.",
+              "true or false",
+              Config::getBoolean,
+              _ -> true));
+
   public static final Setting<Long> STORE_MEMORY =
       add(
           bytes(

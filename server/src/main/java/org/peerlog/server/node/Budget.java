@@ -1,5 +1,6 @@
 package org.peerlog.server.node;
 
+import org.peerlog.supply.rules.SupplyLoops;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -66,7 +67,7 @@ final class Budget {
         bytes(Settings.PATHS_MEMORY, heapBytes / 12),
         PathSettings.USUAL_DEEP,
         Collections.max(List.of(retention, PathSettings.LEAST_LIFETIME)),
-        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)));
+        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)), SupplyLoops.PROBE_STARTS, folder.get(Settings.PATHS_PROBE));
   }
 
   Workers.Settings workers(Hints hints) {

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine;
 
+import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,16 @@ record ComputedFacts(Keelworks world, Writes writes, int peer, Program program, 
     List<Value> cells = new ArrayList<>();
     addFacts(index.relation(), Parts.named(key[0].toString()), cells);
     return new Page(cells.toArray(Value.NONE), cells.size() / index.columns().size(), null);
+  }
+
+  @Override
+  public List<Value> leadsWrittenSince(Index index, long earlier) {
+    return LongStream.range(earlier, version)
+        .mapToObj(number -> writes.write(peer, number).add())
+        .flatMap(List::stream)
+        .filter(fact -> fact.relation().name().equalsIgnoreCase(index.relation()))
+        .<Value>map(fact -> Value.of(fact.values().getFirst().toString()))
+        .toList();
   }
 
   /** Like a store, it gives the parts in an order that has nothing to do with the graph. */

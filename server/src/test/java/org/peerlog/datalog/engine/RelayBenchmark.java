@@ -2,6 +2,7 @@ package org.peerlog.datalog.engine;
 
 import static org.peerlog.datalog.engine.EngineBenchmark.WORLD;
 
+import org.peerlog.supply.rules.SupplyLoops;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -55,12 +56,12 @@ import org.peerlog.supply.sweep.SweepGuard;
  * <p>Arguments: the number of nodes, and then any number of runs, each as "rate,round
  * trip,jitter,loss,resend,audits", such as "100,40,10,0.5,200,600". Times are in milliseconds, and
  * the loss is a percentage. Each run asks new audits, so only the first is cold. Between runs,
- * "rest" waits until no frame has been sent for a while, and "forget,N" restarts node N without its
+ * "wait,S" lets S seconds pass and says how many loops are then known, and "forget,N" restarts node N without its
  * paths.
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
- * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dmodes=true}
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit or a probe. {@code -Dprobes=false} leaves the learning to the audits. {@code -Dmodes=true}
  * gives the audit the modes of the standard rules. {@code -Dstream} chooses the first run's audits,
  * and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the machines unequal. {@code
  * -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first
@@ -78,7 +79,7 @@ public final class RelayBenchmark implements Snapshots {
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
   private static final PathSettings PATHS =
-      PATHS_BYTES == 0 ? PathSettings.OFF : PathSettings.of(PATHS_BYTES, PathSettings.USUAL_DEEP);
+      PATHS_BYTES == 0 ? PathSettings.OFF : PathSettings.of(PATHS_BYTES, PathSettings.USUAL_DEEP).withProbes(SupplyLoops.PROBE_STARTS, Boolean.parseBoolean(System.getProperty("probes", "true")));
   private static final String MODES =
       Boolean.getBoolean("modes") ? ".mode source(+, ?, ?). .mode status(+, ?)." : "";
   private static final Audits.Subjects SUBJECTS =
@@ -92,7 +93,7 @@ public final class RelayBenchmark implements Snapshots {
   private final Writes writes = new Writes(WORLD);
   private final List<Program> programs = new ArrayList<>();
   private final Directory directory;
-  private double roundTrip;
+  private double roundTrip = 40;
   private double jitter;
   private double loss;
   private double resend;
@@ -101,7 +102,7 @@ public final class RelayBenchmark implements Snapshots {
   private long made;
   private long frames;
   private long packets;
-  private long lastFrameAt;
+  private long bytes;
 
   private record Event(long micros, long number, Runnable action) {}
 
@@ -141,8 +142,8 @@ public final class RelayBenchmark implements Snapshots {
     }
     Map<Hints.Event, Long> before = pathEvents();
     String result =
-        words[0].equals("rest")
-            ? rest()
+        words[0].equals("wait")
+            ? waitFor(Long.parseLong(words[1]))
             : measure(Arrays.stream(words).mapToDouble(Double::parseDouble).toArray());
     Map<Hints.Event, Long> counts = pathEvents();
     counts.replaceAll((event, count) -> count - before.getOrDefault(event, 0L));
@@ -160,9 +161,19 @@ public final class RelayBenchmark implements Snapshots {
                 >> 10);
   }
 
-  private String rest() {
-    runWhile(() -> micros < lastFrameAt + 60_000_000);
-    return "the last frame was at %d s".formatted(lastFrameAt / 1_000_000);
+  private String waitFor(long seconds) {
+    long until = micros + seconds * 1_000_000;
+    frames = 0;
+    bytes = 0;
+    machines.forEach(each -> each.busyMicros = 0);
+    at(until, () -> {});
+    runWhile(() -> micros < until);
+    return "%s; %d frames, %d KB; the busiest node worked %d ms"
+        .formatted(
+            KnownLoops.of(WORLD, machines.stream().flatMap(each -> each.hints.links().stream())),
+            frames,
+            bytes >> 10,
+            machines.stream().mapToLong(each -> each.busyMicros).max().orElseThrow() / 1000);
   }
 
   private String measure(double[] run) {
@@ -293,7 +304,7 @@ public final class RelayBenchmark implements Snapshots {
     }
 
     void restart() {
-      hints = PathForgeries.hints(PATHS, node, () -> 0);
+      hints = PathForgeries.hints(PATHS, node, () -> micros / 1000);
       Map<Program, Planner> planners = new HashMap<>();
       var context =
           new SiteContext(
@@ -308,6 +319,7 @@ public final class RelayBenchmark implements Snapshots {
               new ExpansionCache(2 << 20, node),
               hints);
       engine = new Engine(context, this);
+      planTurn();
     }
 
     void submit(Runnable event) {
@@ -318,7 +330,7 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void send(int to, byte[] frame) {
       frames++;
-      lastFrameAt = micros;
+      bytes += frame.length;
       spendOnFrame(writtenTo.add(to));
       double millis = (roundTrip + random.nextDouble() * jitter) / 2;
       millis += random.nextDouble() < loss ? resend : 0;
@@ -359,6 +371,16 @@ public final class RelayBenchmark implements Snapshots {
       return (int) Math.min(100, 100 * recentMicros / BUSY_MEMORY_MICROS);
     }
 
+    /** Time stands still during a slice, so this also counts the slice into the rest after it. */
+    @Override
+    public long workMillis() {
+      return (micros + 3 * VISIT_MICROS * hints.count(Hints.Event.PROBES) / 2) / 1000;
+    }
+
+    private long learningMicros() {
+      return VISIT_MICROS * (hints.count(Hints.Event.VISITS) + hints.count(Hints.Event.PROBES));
+    }
+
     private void count(long cost) {
       busyMicros += cost;
       recentMicros = cost + recentMicros * Math.exp((countedAt - micros) / BUSY_MEMORY_MICROS);
@@ -390,9 +412,9 @@ public final class RelayBenchmark implements Snapshots {
       while (arrivals.poll() instanceof Runnable arrival) {
         arrival.run();
       }
-      long visits = hints.count(Hints.Event.VISITS);
+      long before = learningMicros();
       engine.work();
-      spend(VISIT_MICROS * (hints.count(Hints.Event.VISITS) - visits));
+      spend(learningMicros() - before);
       isTurnPlanned = false;
       if (engine.hasWork()) {
         planTurn();

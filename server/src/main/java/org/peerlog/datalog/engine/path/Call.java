@@ -29,11 +29,20 @@ public record Call(int peer, Goal goal, Row binding) {
   }
 
   static Call readFrom(ByteReader in) {
-    var call = new Call(in.getInt(), Goal.readFrom(in), in.getRow(new Row()).copy());
-    call.binding.checkWidth(call.goal.adornment().given());
-    if (!call.isEligible()) {
+    int peer = in.getInt();
+    Goal goal = Goal.readFrom(in);
+    if (goal.evidence() != Evidence.NONE) {
       throw new MalformedException("a call that can't be on a path");
     }
-    return call;
+    return new Call(peer, goal, readBinding(in, goal.adornment().given()));
+  }
+
+  static Row readBinding(ByteReader in, int width) {
+    Row binding = in.getRow(new Row());
+    if (binding.length() > MOST_BINDING_BYTES) {
+      throw new MalformedException("a binding that is too long for a path");
+    }
+    binding.checkWidth(width);
+    return binding.copy();
   }
 }

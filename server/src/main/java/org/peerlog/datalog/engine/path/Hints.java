@@ -2,6 +2,9 @@ package org.peerlog.datalog.engine.path;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Iterator;
+import org.peerlog.datalog.value.Date;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +30,8 @@ public final class Hints {
 
   /** What is counted for the metrics. */
   public enum Event {
+    PROBES("Subgoals that probes have read to find loops"),
+    DROPPED("Probes that were dropped, since too many were waiting"),
     VISITS("Subgoals that were read to learn chains"),
     MAPPINGS("Subgoals from which the learning of a chain began"),
     FRAMES("Frames that were sent to learn chains"),
@@ -201,6 +206,26 @@ public final class Hints {
 
   boolean hasExpired(Link link) {
     return ((long) period() - link.mappedIn()) * PERIOD_MILLIS > settings.lifetime().toMillis();
+  }
+
+  /**
+   * Whether half its path's life is over. One that seems to lack something is due much sooner, but
+   * twice as late each time.
+   */
+  boolean needsRenewal(Link link) {
+    long age = (long) period() - link.mappedIn();
+    return link.hasPath()
+        && (2 * age * PERIOD_MILLIS > settings.lifetime().toMillis()
+            || (!link.isWhole() && 2 * age >= 1L << link.backoff()));
+  }
+
+  /** It may miss what is kept meanwhile. */
+  Iterator<Link> iterator() {
+    return bySubgoal.values().stream().map(Hints::decode).iterator();
+  }
+
+  Date today() {
+    return requireNonNull(Date.ofEpochDay(Duration.ofMillis(wallMillis.getAsLong()).toDays()));
   }
 
   /** It is made afresh whenever it has become crowded, which also drops the forgotten links. */

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.path;
 
+import java.util.Set;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +72,10 @@ public record Link(
    */
   boolean hasChanged(int called, int calls) {
     return calls - called > otherCalls && (called < successors.size() || !isWhole());
+  }
+
+  boolean hasChanged(Set<Call> calls) {
+    return hasChanged((int) calls.stream().filter(successors::containsKey).count(), calls.size());
   }
 
   /**

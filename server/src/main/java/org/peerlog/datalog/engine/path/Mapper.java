@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.path;
 
+import org.peerlog.datalog.value.Date;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,7 +24,7 @@ import org.peerlog.datalog.value.MalformedException;
 /**
  * Learns paths for the peers whose primaries are on this node, mostly while no query has work here.
  *
- * <p>A <i>mapping</i> follows all the tail calls below a subgoal that a query has asked, and
+ * <p>A <i>mapping</i> follows all the tail calls below a subgoal that a query or a probe has reached, and
  * returns no answers. Each subgoal that calls another peer becomes a {@link Candidate}, which
  * replies to its callers.
  *
@@ -62,37 +63,37 @@ public final class Mapper {
   /** A candidate becomes a link once it has heard nothing for this long. */
   private static final long SETTLE_MILLIS = 500;
 
-  private static final long LOG_MILLIS = 10_000;
+  /** For the steps to one node. */
+  private static final long LONGEST_WAIT_MILLIS = 500;
 
   private final Hints hints;
   private final MappingContext context;
+  private final CallReader reader;
   private final long mostCandidates;
 
-  private final MappingOutbox outbox = new MappingOutbox(this::send);
+  private final MappingOutbox outbox;
   private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
   private final SequencedMap<Candidate, Long> settlesAt = new LinkedHashMap<>();
   private final Set<Candidate> withNews = new LinkedHashSet<>();
-  private final Map<Logged, Long> unlogged = new LinkedHashMap<>();
   private final RecentVisits recent = new RecentVisits();
 
   private long waitingBytes;
-  private long logAt = Long.MAX_VALUE;
   private long visitsPaidAt = Long.MIN_VALUE;
   private long now;
   private int fuel;
 
   private record Frame(int sender, ByteReader steps, int bytes) {}
 
-  private record Logged(Peer peer, Peer caller, String relation) {}
-
-  public Mapper(Hints hints, MappingContext context) {
+  Mapper(Hints hints, MappingContext context, CallReader reader) {
     this.hints = hints;
     this.context = context;
+    this.reader = reader;
+    this.outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS);
     this.mostCandidates = Math.max(1024, hints.settings().memoryBytes() / CANDIDATE_BYTES);
   }
 
-  public void receive(int sender, Message.Mapping mapping) {
+  void receive(int sender, Message.Mapping mapping) {
     int bytes = Message.ENTRY_BYTES + mapping.steps().length;
     if (waitingBytes + bytes <= MOST_WAITING_BYTES) {
       waiting.add(new Frame(sender, new ByteReader(mapping.steps()), bytes));
@@ -101,17 +102,16 @@ public final class Mapper {
   }
 
   /** When it next has work, which may be in the past, or {@link Long#MAX_VALUE}. */
-  public long wakesAt() {
+  long wakesAt() {
     return waitingBytes > 0
         ? Long.MIN_VALUE
-        : Math.min(outbox.dueAt(), Math.min(nextSettlesAt(), logAt));
+        : Math.min(outbox.dueAt(), nextSettlesAt());
   }
 
   /** Works for one slice. If that throws, only the step in hand is lost. */
-  public void work() {
+  void work() {
     now = context.nowMillis();
     outbox.sendIfDue(now);
-    logIfDue(now);
     fuel = SLICE_FUEL;
     while (fuel > 0 && nextSettlesAt() <= now) {
       fuel -= STEP_FUEL;
@@ -129,13 +129,26 @@ public final class Mapper {
   /**
    * No more news will come, so the candidates that were waiting for it become links as they are.
    */
-  public void stop() {
-    logIfDue(Long.MAX_VALUE);
+  void stop() {
     for (Candidate candidate : settlesAt.keySet()) {
       if (candidate.link(hints.period()) instanceof Link link) {
         hints.keep(link);
       }
     }
+  }
+
+  /** When the visits so far allow another mapping to begin, which may be in the past. */
+  long mayBeginAt() {
+    return Math.max(visitsPaidAt, Long.MIN_VALUE + BURST_MILLIS) - BURST_MILLIS;
+  }
+
+  /**
+   * @param isUrgent whether it should begin even if another mapping has lately passed there
+   */
+  void begin(Peer caller, Call call, Date today, boolean isUrgent) {
+    now = context.nowMillis();
+    var first = new Visit(caller.id(), call, today, 0, context.randomLong(), null);
+    map(first, caller, null, isUrgent ? BEGIN_AGAIN_MILLIS : REMAP_MILLIS);
   }
 
   private long nextSettlesAt() {
@@ -145,7 +158,7 @@ public final class Mapper {
   private void takeSteps() {
     while (fuel > 0 && waiting.peek() instanceof Frame frame) {
       fuel -= STEP_FUEL;
-      if (nextStep(frame) instanceof MappingStep step) {
+      if (MappingStep.next(frame.steps) instanceof MappingStep step) {
         take(frame.sender, step);
       } else {
         waitingBytes -= waiting.remove().bytes;
@@ -153,20 +166,10 @@ public final class Mapper {
     }
   }
 
-  private static @Nullable MappingStep nextStep(Frame frame) {
-    try {
-      if (frame.steps.remaining() > 0) {
-        return MappingStep.readFrom(frame.steps);
-      }
-    } catch (MalformedException _) {
-      // The rest of the frame is dropped.
-    }
-    return null;
-  }
-
   private void take(int sender, MappingStep step) {
     switch (step) {
       case Visit visit -> visit(sender, visit);
+      case MappingStep.Probe _ -> {} // Those have frames of their own.
       case Beyond reply -> {
         if (peerWithPrimary(reply.call().peer(), sender) != null
             && candidates.get(reply.callerId()) instanceof Candidate candidate) {
@@ -191,19 +194,17 @@ public final class Mapper {
       return;
     }
     if (visit.callerId() instanceof Long id) {
-      map(visit, caller, new Candidate.Caller(sender, id));
-    } else if (visitsPaidAt <= now + BURST_MILLIS) {
-      map(
-          new Visit(caller.id(), visit.call(), visit.today(), 0, context.randomLong(), null),
-          caller,
-          null);
+      map(visit, caller, new Candidate.Caller(sender, id), REMAP_MILLIS);
+    } else if (mayBeginAt() <= now) {
+      begin(caller, visit.call(), visit.today(), /* isUrgent= */ true);
     }
   }
 
   /**
    * @param from null where a mapping begins
+   * @param pause it stops at a candidate that was mapped within so many milliseconds
    */
-  private void map(Visit visit, Peer caller, Candidate.@Nullable Caller from) {
+  private void map(Visit visit, Peer caller, Candidate.@Nullable Caller from, long pause) {
     while (candidates.firstEntry() instanceof Map.Entry<Long, Candidate> oldest
         && (candidates.size() > mostCandidates
             || oldest.getValue().mappedAt + CANDIDATE_MILLIS < now)) {
@@ -213,15 +214,15 @@ public final class Mapper {
     LinkKey key = hints.keyOf(visit.call());
     long id = key.id();
     // The rules may have changed since it became a candidate.
-    Candidate known = openIfIncluded(visit) == null ? null : candidates.get(id);
+    PeerContext at = reader.open(visit.call(), visit.today());
+    Candidate known = at == null ? null : candidates.get(id);
     if (known != null && from != null) { // It can't wait for its callees: one may be this caller.
       known.addCaller(from);
       outbox.add(from.node(), known.replyTo(from, 0), now);
     }
-    long pause = from == null ? BEGIN_AGAIN_MILLIS : REMAP_MILLIS;
     boolean goesOn = known == null || known.mappedAt + pause < now;
     Set<Call> callees =
-        goesOn && visit.depth() < DEEPEST_MAPPING ? calleesOf(visit, caller) : Set.of();
+        at != null && goesOn && visit.depth() < DEEPEST_MAPPING && recent.admits(visit) ? calleesOf(at, visit.call(), caller) : Set.of();
     if (!callees.isEmpty()) {
       Candidate candidate =
           known != null
@@ -247,51 +248,12 @@ public final class Mapper {
     }
   }
 
-  /** The calls to follow from a visit: none if it is refused, or is a repeat. */
-  private Set<Call> calleesOf(Visit visit, Peer caller) {
-    Call call = visit.call();
-    if (!(openIfIncluded(visit) instanceof PeerContext at
-        && recent.admits(visit)
-        && TailCalls.of(at, call) instanceof TailCalls calls)) {
-      return Set.of();
-    }
-    fuel -= calls.fuel();
+  private Set<Call> calleesOf(PeerContext at, Call call, Peer caller) {
+    Set<Call> callees = reader.calleesOf(at, call, caller, TailCalls.MOST);
+    fuel -= reader.takeFuel();
     hints.counter(Hints.Event.VISITS).increment();
-    String relation = ProgramExtension.installed().writtenName(call.goal().relation());
-    unlogged.merge(new Logged(at.peer(), caller, relation), 1L, Long::sum);
-    logAt = Math.min(logAt, now + LOG_MILLIS);
     visitsPaidAt = Math.clamp(visitsPaidAt, now, now + 2 * BURST_MILLIS) + MILLIS_PER_VISIT;
-    calls.leaving().removeIf(callee -> !isReachable(callee));
-    return calls.leaving();
-  }
-
-  /** The peer that a visit is for, or null unless it is served here and its goal takes part. */
-  private @Nullable PeerContext openIfIncluded(Visit visit) {
-    return peerWithPrimary(visit.call().peer(), context.node()) instanceof Peer peer
-            && hints.settings().includes(peer)
-            && context.open(peer, visit.today()) instanceof PeerContext at
-            && Exports.isOpenToAll(at, visit.call().goal())
-        ? at
-        : null;
-  }
-
-  /** A candidate would wait in vain for one that is not. */
-  private boolean isReachable(Call callee) {
-    return context.directory().peer(callee.peer()) instanceof Peer peer
-        && context.canSendTo(peer.primary());
-  }
-
-  /** Logs the visits so far, if that is due by this time. */
-  private void logIfDue(long millis) {
-    if (logAt <= millis) {
-      unlogged.forEach(
-          (each, visits) ->
-              context.record(
-                  new Disclosures.Disclosure(
-                      0, each.peer, 0, each.caller, each.caller, ASKER, each.relation, visits, 0)));
-      unlogged.clear();
-      logAt = Long.MAX_VALUE;
-    }
+    return callees;
   }
 
   private @Nullable Peer peerWithPrimary(int peerId, int node) {
@@ -303,13 +265,6 @@ public final class Mapper {
   private void forward(Visit visit) {
     if (context.directory().peer(visit.call().peer()) instanceof Peer peer) {
       outbox.add(peer.primary(), visit, now);
-    }
-  }
-
-  private void send(int node, Message.Mapping steps) {
-    if (context.canSendTo(node)) {
-      context.send(node, steps);
-      hints.counter(Hints.Event.FRAMES).increment();
     }
   }
 }

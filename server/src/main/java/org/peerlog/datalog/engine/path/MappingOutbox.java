@@ -18,14 +18,16 @@ final class MappingOutbox {
   /** The pace is that of a turn for each of so many nodes, unless more are waiting. */
   private static final int NODES = 100;
 
-  private static final long LONGEST_WAIT_MILLIS = 500;
-
-  private final BiConsumer<Integer, Message.Mapping> send;
+  private final Hints hints;
+  private final MappingContext context;
+  private final long longestWaitMillis;
   private final SequencedMap<Integer, ByteWriter> drafts = new LinkedHashMap<>();
   private long dueAt = Long.MAX_VALUE;
 
-  MappingOutbox(BiConsumer<Integer, Message.Mapping> send) {
-    this.send = send;
+  MappingOutbox(Hints hints, MappingContext context, long longestWaitMillis) {
+    this.hints = hints;
+    this.context = context;
+    this.longestWaitMillis = longestWaitMillis;
   }
 
   void add(int node, MappingStep step, long now) {
@@ -49,10 +51,14 @@ final class MappingOutbox {
   }
 
   private long gapMillis() {
-    return LONGEST_WAIT_MILLIS / Math.max(NODES, drafts.size());
+    return longestWaitMillis / Math.max(NODES, drafts.size());
   }
 
   private void sendTo(int node) {
-    send.accept(node, new Message.Mapping(requireNonNull(drafts.remove(node)).toArray()));
+    ByteWriter draft = requireNonNull(drafts.remove(node));
+    if (context.canSendTo(node)) {
+      context.send(node, new Message.Mapping(draft.toArray()));
+      hints.counter(Hints.Event.FRAMES).increment();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.path;
 
+import org.peerlog.datalog.value.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.SubgoalId;
@@ -15,6 +16,9 @@ sealed interface MappingStep {
   int BEYOND = 1;
   int COPY = 2;
   int MAPPING_VISIT = 3;
+
+  /** Release 0.3.0 drops such a frame in silence, so it may be sent before a link is open. */
+  int PROBE = 4;
 
   /**
    * To the callee's primary: a tail call, with no return address.
@@ -44,6 +48,14 @@ sealed interface MappingStep {
   /** From a primary to its replica. */
   record Copy(Link link) implements MappingStep {}
 
+  /**
+   * To the callee's primary: a tail call of the goal that is probed, which gets no reply.
+   *
+   * @param depth how many calls between peers lie behind it
+   * @param credit for how many forks it may still take
+   */
+  record Probe(int caller, int peer, Row binding, int depth, int credit) implements MappingStep {}
+
   default void writeTo(ByteWriter out) {
     switch (this) {
       case Visit(int caller, Call call, Date today, int depth, long mapping, Long callerId) -> {
@@ -59,6 +71,19 @@ sealed interface MappingStep {
         SubgoalId.writeAll(reply.path, reply.key == null ? out : reply.key.writeTo(out));
       }
       case Copy(Link link) -> link.writeTo(out.putByte(COPY));
+      case Probe(int caller, int peer, Row binding, int depth, int credit) -> {
+        out.putByte(PROBE).putVarint(caller).putVarint(peer).putRow(binding);
+        out.putVarint(depth).putVarint(credit);
+      }
+    }
+  }
+
+  /** Null at the end of a frame, or at a malformed step, from which the rest is dropped. */
+  static @Nullable MappingStep next(ByteReader in) {
+    try {
+      return in.remaining() > 0 ? readFrom(in) : null;
+    } catch (MalformedException _) {
+      return null;
     }
   }
 
@@ -81,6 +106,8 @@ sealed interface MappingStep {
               in.getInt(1) == 0 ? null : LinkKey.readFrom(in),
               SubgoalId.readAll(in));
       case COPY -> new Copy(Link.readFrom(in));
+      case PROBE ->
+          new Probe(in.getInt(), in.getInt(), Call.readBinding(in, 1), in.getInt(), in.getInt());
       default -> throw new MalformedException("an unknown step of a mapping");
     };
   }

@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine.path;
 
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.api.ProbeStarts;
 import java.time.Duration;
 import java.util.Set;
 import org.peerlog.datalog.directory.Peer;
@@ -9,8 +11,10 @@ import org.peerlog.datalog.directory.Peer;
  * @param deep a chain of so many calls between peers is worth a path
  * @param lifetime of a path that is not mapped again, since it shows who was on the chain
  * @param optedOut the names of this node's peers that take no part
+ * @param probes null if the node knows of no goal to probe
+ * @param startsProbes whether its peers probe their own keys. They pass on others' probes anyway.
  */
-public record PathSettings(long memoryBytes, int deep, Duration lifetime, Set<String> optedOut) {
+public record PathSettings(long memoryBytes, int deep, Duration lifetime, Set<String> optedOut, @Nullable ProbeStarts probes, boolean startsProbes) {
   public static final int USUAL_DEEP = 12;
   public static final Duration LEAST_LIFETIME = Duration.ofDays(1);
 
@@ -18,7 +22,11 @@ public record PathSettings(long memoryBytes, int deep, Duration lifetime, Set<St
   public static final PathSettings OFF = of(0, Integer.MAX_VALUE);
 
   public static PathSettings of(long memoryBytes, int deep) {
-    return new PathSettings(memoryBytes, deep, LEAST_LIFETIME, Set.of());
+    return new PathSettings(memoryBytes, deep, LEAST_LIFETIME, Set.of(), null, false);
+  }
+
+  public PathSettings withProbes(ProbeStarts starts, boolean startsOwn) {
+    return new PathSettings(memoryBytes, deep, lifetime, optedOut, starts, startsOwn);
   }
 
   boolean includes(Peer peer) {

@@ -44,12 +44,19 @@ final class TailCalls implements Expansion.Handler {
 
   /** Null unless any peer may call the goal, and it makes tail calls. */
   static @Nullable TailCalls of(PeerContext peer, Call subgoal) {
+    return of(peer, subgoal, MOST);
+  }
+
+  /**
+   * @param most it looks no further once it has found so many
+   */
+  static @Nullable TailCalls of(PeerContext peer, Call subgoal, int most) {
     if (!(Exports.planIfPublic(peer, subgoal.goal()) instanceof Plan plan && keepsAddress(plan))) {
       return null;
     }
     var calls = new TailCalls(peer, plan);
     calls.pending.add(new Pending(plan, subgoal.binding()));
-    calls.expandAll();
+    calls.expandAll(Math.min(most, MOST));
     return calls;
   }
 
@@ -104,8 +111,8 @@ final class TailCalls implements Expansion.Handler {
     return plan.forwards() && !plan.joinsCalls();
   }
 
-  private void expandAll() {
-    while (fuel < MOST_FUEL && leaving.size() < MOST && pending.poll() instanceof Pending next) {
+  private void expandAll(int most) {
+    while (fuel < MOST_FUEL && leaving.size() < most && pending.poll() instanceof Pending next) {
       plan = next.plan;
       var evaluator = new Evaluator(peer, plan);
       Expansion expansion = evaluator.expand(next.binding, evaluator.hash(next.binding));

@@ -1,5 +1,7 @@
 package org.peerlog.peer.store.rocks;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
@@ -172,6 +174,32 @@ final class RocksSnapshot implements Snapshot {
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }
+  }
+
+  @Override
+  public Page scanLeads(Index index) {
+    return leadsFrom(index.relation(), null);
+  }
+
+  @Override
+  public @Nullable List<Value> leadsWrittenSince(Index index, long earlier) {
+    return feed.leadsAdded(schema.index(index.ordinal()), earlier, version);
+  }
+
+  private Page leadsFrom(String relation, byte @Nullable [] from) {
+    Heartbeat.beat();
+    SortedPage page = readSorted(relation, from, PAGE_ROWS);
+    List<Value> leads = new ArrayList<>();
+    for (byte[] fact : page.facts()) {
+      Value lead = Events.lead(fact);
+      if (leads.isEmpty() || !leads.getLast().equals(lead)) {
+        leads.add(lead);
+      }
+    }
+    return new Page(
+        leads.toArray(Value.NONE),
+        leads.size(),
+        page.resume() == null ? null : () -> leadsFrom(relation, page.resume()));
   }
 
   private Page read(Index index, Value[] key, boolean distinct) {

@@ -33,7 +33,7 @@ public final class MappingForgeries {
     var out = new ByteWriter(256);
     for (var in = new ByteReader(honest.steps()); in.remaining() > 0; ) {
       switch (MappingStep.readFrom(in)) {
-        case MappingStep.Visit _ -> {}
+        case MappingStep.Visit _, MappingStep.Probe _ -> {}
         case MappingStep.Beyond reply ->
             new MappingStep.Beyond(
                     reply.callerId(),

@@ -1,5 +1,7 @@
 package org.peerlog.peer.store.rocks.read;
 
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -231,6 +233,17 @@ public final class ChangeFeed {
         : known.events().stream()
             .filter(event -> version(event) > after && version(event) <= through)
             .toList();
+  }
+
+  /** See {@link org.peerlog.datalog.store.Snapshot#leadsWrittenSince}. */
+  public @Nullable List<Value> leadsAdded(StoredIndex index, long after, long through) {
+    byte[] space = MetadataKeys.space(index.id());
+    return eventsBetween(after, through) instanceof List<byte[]> events
+        ? events.stream()
+            .filter(each -> MetadataKeys.startsWith(each, space) && Events.added(Events.stamp(each)))
+            .map(Events::lead)
+            .toList()
+        : null;
   }
 
   /** Whether some indexes' writes since a version are forgotten, or take a third of the table. */

@@ -1,0 +1,66 @@
+package org.peerlog.datalog.engine.path;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.api.ProbeStarts;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.value.ByteReader;
+
+/**
+ * All of a node's learning of paths: its {@link Prober} finds loops, and its {@link Mapper} maps
+ * them. The mapper goes first, since a loop that has been found is worth more than the search.
+ */
+public final class Learner {
+  private final MappingContext context;
+  private final CallReader reader;
+  private final Mapper mapper;
+  private final @Nullable Prober prober;
+
+  /**
+   * @param isOnlyOne false at the node's other engines, which stay idle
+   */
+  public Learner(Hints hints, MappingContext context, boolean isOnlyOne) {
+    this.context = context;
+    reader = new CallReader(hints.settings(), context);
+    mapper = new Mapper(hints, context, reader);
+    prober =
+        isOnlyOne && hints.settings().probes() instanceof ProbeStarts starts
+            ? new Prober(hints, starts, context, reader, mapper)
+            : null;
+  }
+
+  /** A frame has only probes, or none. */
+  public void receive(int sender, Message.Mapping frame) {
+    byte[] steps = frame.steps();
+    if (steps.length == 0 || steps[0] != MappingStep.PROBE) {
+      mapper.receive(sender, frame);
+    } else if (prober != null) {
+      var in = new ByteReader(steps);
+      while (MappingStep.next(in) instanceof MappingStep.Probe probe) {
+        prober.receive(sender, probe);
+      }
+    }
+  }
+
+  /** When it next has work, which may be in the past, or {@link Long#MAX_VALUE}. */
+  public long wakesAt() {
+    long next = Math.min(mapper.wakesAt(), reader.logAt());
+    return prober == null ? next : Math.min(next, prober.wakesAt());
+  }
+
+  /** Works for one slice. If that throws, only the step in hand is lost. */
+  public void work() {
+    long now = context.nowMillis();
+    reader.logIfDue(now);
+    if (prober == null || mapper.wakesAt() <= now) {
+      mapper.work();
+    } else {
+      prober.work();
+    }
+  }
+
+  /** The disclosure log and the hints get all that they lack. */
+  public void stop() {
+    reader.logIfDue(Long.MAX_VALUE);
+    mapper.stop();
+  }
+}

@@ -1,0 +1,259 @@
+package org.peerlog.datalog.engine.path;
+
+import org.peerlog.datalog.language.ast.Export;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.ProbeStarts;
+import org.peerlog.datalog.engine.evaluation.Exports;
+import org.peerlog.datalog.engine.evaluation.PeerContext;
+import org.peerlog.datalog.engine.path.MappingStep.Probe;
+import org.peerlog.datalog.language.ast.Declaration;
+import org.peerlog.datalog.language.ast.Index;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.value.Date;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
+
+/**
+ * Finds long loops before any query meets them. See journal/probes.md.
+ *
+ * <p>A <i>probe</i> starts at one of a peer's own keys, and follows tail calls from peer to peer.
+ * It has no reply, and leaves nothing behind. Most soon reach the leaves, or a part with too many
+ * calls. One that gets deep has the {@link Mapper} begin there.
+ *
+ * <p>Invariant: a probe that a frame brings sends on only what a call of that subgoal would. A
+ * peer's own keys set out only by its node's setting and its own writes, never because of a frame.
+ */
+final class Prober {
+  private static final int SLICE_FUEL = 1024;
+
+  /** What a probe's step costs, besides its evaluation. Passing a key of a round costs one. */
+  private static final int STEP_FUEL = 8;
+
+  private static final long LOOK_MILLIS = 1000;
+
+  /**
+   * A step with one call earns a credit, and each further call costs one. Most probes begin with
+   * none, and so keep to chains that seldom fork. A wide one can afford three calls at every step.
+   */
+  private static final int WIDE_CREDIT_PER_STEP = 2;
+
+  private static final int WIDE_ONE_IN = Integer.getInteger("wide", 16);
+
+  /** For each millisecond of work it rests so many: a third of a core, or less beside queries. */
+  private static final int REST = 2;
+
+  private static final int REST_WHEN_BUSY = 15;
+  private static final int BUSY_PERCENT = 60;
+
+  /** A probe gains nothing by haste, so its frames are few and large. */
+  private static final long LONGEST_WAIT_MILLIS = 4000;
+
+  private static final int PROBE_BYTES = 1024;
+
+  private final Hints hints;
+  private final ProbeStarts starts;
+  private final MappingContext context;
+  private final CallReader reader;
+  private final Mapper mapper;
+  private final MappingOutbox outbox;
+  private final ProbeQueue waiting;
+  private final int deep;
+  private final Map<Integer, ProbeRounds> rounds = new HashMap<>();
+
+  /** The peers whose rounds have work, which take turns. */
+  private final ArrayDeque<Integer> due = new ArrayDeque<>();
+
+  private Iterator<Link> toRenew = Collections.emptyIterator();
+  private int renewedIn;
+  private long lookAt;
+  private long restsUntil = Long.MIN_VALUE;
+  private long now;
+  private long chance;
+  private int fuel;
+
+  Prober(Hints hints, ProbeStarts starts, MappingContext context, CallReader reader, Mapper mapper) {
+    this.hints = hints;
+    this.starts = starts;
+    this.context = context;
+    this.reader = reader;
+    this.mapper = mapper;
+    outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS);
+    waiting = new ProbeQueue(Math.clamp(hints.settings().memoryBytes() / PROBE_BYTES, 1024, 1 << 17));
+    deep = hints.settings().deep();
+    renewedIn = hints.period();
+    lookAt = hints.settings().startsProbes() ? context.nowMillis() : Long.MAX_VALUE;
+  }
+
+  void receive(int sender, Probe probe) {
+    if (probe.depth() > 0
+        && probe.depth() <= deep
+        && probe.credit() <= WIDE_CREDIT_PER_STEP * deep + probe.depth()
+        && context.directory().peer(probe.caller()) instanceof Peer caller
+        && caller.livesOn(sender)
+        && !waiting.add(probe)) {
+      hints.counter(Hints.Event.DROPPED).increment();
+    }
+  }
+
+  long wakesAt() {
+    boolean hasWork = !waiting.isEmpty() || !due.isEmpty() || toRenew.hasNext();
+    return Math.min(
+        Math.min(outbox.dueAt(), lookAt),
+        hasWork ? Math.max(restsUntil, mapper.mayBeginAt()) : Long.MAX_VALUE);
+  }
+
+  /** Works for one slice. If that throws, only the step in hand is lost. */
+  void work() {
+    now = context.nowMillis();
+    outbox.sendIfDue(now);
+    if (lookAt <= now) {
+      look();
+    }
+    if (now < restsUntil) {
+      return;
+    }
+    long began = context.workMillis();
+    try {
+      fuel = SLICE_FUEL;
+      while (fuel > 0 && mapper.mayBeginAt() <= now && takeStep()) {
+        fuel -= 1 + reader.takeFuel();
+      }
+    } finally {
+      int rest = context.busyPercent() < BUSY_PERCENT ? REST : REST_WHEN_BUSY;
+      restsUntil = context.nowMillis() + rest * (context.workMillis() - began);
+    }
+  }
+
+  private void look() {
+    lookAt = now + LOOK_MILLIS;
+    due.clear();
+    Map<Integer, ProbeRounds> before = Map.copyOf(rounds);
+    rounds.clear();
+    for (Peer peer : context.directory().peers()) {
+      if (reader.learnsFor(peer)) {
+        ProbeRounds own =
+            before.get(peer.id()) instanceof ProbeRounds known
+                ? known
+                : new ProbeRounds(context.randomLong(), now);
+        rounds.put(peer.id(), own);
+        if (context.latest(peer) instanceof Snapshot latest
+            && tableOf(latest) instanceof Index table) {
+          own.look(latest, table, now);
+          if (own.hasWork()) {
+            due.add(peer.id());
+          }
+        }
+      }
+    }
+    if (renewedIn != hints.period() && !toRenew.hasNext()) {
+      renewedIn = hints.period();
+      toRenew = hints.iterator();
+    }
+  }
+
+  /** Others' probes go first, so a node starts no more than it can keep up with. */
+  private boolean takeStep() {
+    if (waiting.poll() instanceof Probe probe) {
+      if (context.directory().peer(probe.caller()) instanceof Peer caller) {
+        follow(callOf(probe.peer(), probe.binding()), caller, probe.depth(), probe.credit());
+      }
+    } else if (toRenew.hasNext()) {
+      renewIfDue(toRenew.next());
+    } else if (due.poll() instanceof Integer peer) {
+      if (rounds.get(peer) instanceof ProbeRounds own && own.hasWork()) {
+        due.add(peer);
+        startNext(peer, own);
+      }
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void startNext(int peer, ProbeRounds own) {
+    int wide = WIDE_CREDIT_PER_STEP * deep;
+    if (own.pollWritten() instanceof Value key) {
+      follow(callOf(peer, Row.of(key)), null, 0, wide);
+    } else {
+      own.advance(
+          now, key -> follow(callOf(peer, Row.of(key)), null, 0, ++chance % WIDE_ONE_IN == 0 ? wide : 0));
+    }
+  }
+
+  /**
+   * @param caller null at the start
+   */
+  private void follow(Call call, @Nullable Peer caller, int depth, int credit) {
+    fuel -= STEP_FUEL;
+    Link link = hints.mayHave(call.peer(), call.binding()) ? hints.find(call) : null;
+    Date today = hints.today();
+    if ((link != null && link.isWhole() && depth > 0)
+        || !call.isEligible()
+        || !(reader.open(call, today) instanceof PeerContext at)) {
+      return;
+    }
+    hints.counter(Hints.Event.PROBES).increment();
+    Set<Call> callees = reader.calleesOf(at, call, caller, link == null ? credit + 2 : TailCalls.MOST);
+    if (callees.isEmpty()) {
+      return;
+    }
+    boolean hasChanged = link != null && link.hasChanged(callees);
+    if (hasChanged || depth == deep || (link != null && link.hasPath() && !link.isWhole())) {
+      mapper.begin(at.peer(), call, today, /* isUrgent= */ hasChanged);
+      return;
+    }
+    callees.removeIf(
+        callee ->
+            !callee.goal().equals(starts.goal())
+                || (link != null && link.isWhole() && link.successors().containsKey(callee)));
+    int left = callees.size() == 1 ? credit + 1 : credit - (callees.size() - 1);
+    if (left >= 0) {
+      for (Call callee : callees) {
+        if (context.directory().peer(callee.peer()) instanceof Peer peer) {
+          outbox.add(
+              peer.primary(),
+              new Probe(call.peer(), callee.peer(), callee.binding(), depth + 1, left),
+              now);
+        }
+      }
+    }
+  }
+
+  /** A link that a stranger's call has made is renewed only if its key is the peer's own. */
+  private void renewIfDue(Link link) {
+    Call call = link.subgoal();
+    fuel -= STEP_FUEL;
+    if (hints.needsRenewal(link)
+        && call.goal().equals(starts.goal())
+        && reader.open(call, hints.today()) instanceof PeerContext at
+        && tableOf(at.snapshot()) instanceof Index table
+        && at.snapshot().read(table, call.binding().values()).rows() > 0) {
+      mapper.begin(at.peer(), call, hints.today(), /* isUrgent= */ false);
+    }
+  }
+
+  private Call callOf(int peer, Row binding) {
+    return new Call(peer, starts.goal(), binding);
+  }
+
+  /** Null if the peer does not store it, or does not open the goal to all. */
+  private @Nullable Index tableOf(Snapshot at) {
+    return at.program().relation(starts.goal().relation()) instanceof Relation walked
+            && walked.export() instanceof Export.Public
+            && at.program().relation(starts.table()) instanceof Relation table
+            && table.arity() > 0
+            && table.declaration() instanceof Declaration declared
+        ? declared.indexes().getFirst()
+        : null;
+  }
+}
