@@ -1,11 +1,8 @@
 package org.peerlog.keelworks;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.peerlog.keelworks.graph.Dice;
 import org.peerlog.keelworks.graph.Members;
-import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.keelworks.graph.Shuffle;
 
 /**
@@ -56,15 +53,6 @@ public final class Audits {
         i -> new Shuffle(Math.multiplyExact(programmes, members.made(LOWEST_TIER + i))));
     origins = new Shuffle(members.count());
     originShares = originShares(members.count());
-  }
-
-  /** One audit on each recycling loop, asked at the subject's maker. */
-  public static List<Ask> onEveryLoop(Keelworks world) {
-    return IntStream.range(0, world.scale().programmes())
-        .boxed()
-        .flatMapToLong(world.graph()::loopStarts)
-        .mapToObj(part -> Ask.audit(Parts.maker(part), part))
-        .toList();
   }
 
   public Ask next() {

@@ -169,7 +169,7 @@ class ShapeTest {
                 });
       }
     }
-    assertThat(Audits.onEveryLoop(world))
+    assertThat(IntStream.range(0, world.scale().programmes()).boxed().flatMapToLong(world.graph()::loopStarts).mapToObj(part -> Ask.audit(Parts.maker(part), part)))
         .map(Ask::subject)
         .hasSizeGreaterThan(400)
         .containsExactlyInAnyOrderElementsOf(scrap);

@@ -49,7 +49,8 @@ record Tuning(
     long bytes = dice.chance(0.1) ? dice.magnitude(1_000, 50_000) : 1 << 24;
     Set<String> optedOut = dice.chance(0.1) ? Set.of(dice.pick(peers)) : Set.of();
     var settings =
-        new PathSettings(bytes, dice.pick(1, 2, 2, 3, 4, 6), PathSettings.LEAST_LIFETIME, optedOut, null, false);
+        new PathSettings(
+            bytes, dice.pick(1, 2, 2, 3, 4, 6), PathSettings.LEAST_LIFETIME, optedOut, null, false);
     return new Tuning(limits, memoryBytes, pageRows, turnNanos, settings);
   }
 

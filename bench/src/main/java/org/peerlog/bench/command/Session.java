@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -110,14 +109,6 @@ final class Session {
         switch (workload) {
           case REPEATED -> new Audits(world(), Audits.Subjects.ZIPF, nextStream())::next;
           case FRESH -> fresh::next;
-          case LOOPS -> {
-            var due = new ArrayDeque<>(Audits.onEveryLoop(world()));
-            System.err.println("loops: " + due.size());
-            yield () -> {
-              due.add(due.element());
-              return due.remove();
-            };
-          }
           case SMALL -> {
             small = small == null ? new SmallAudits(world(), driver.checker()) : small;
             yield small.askedBy(

@@ -9,9 +9,7 @@ enum Workload {
   /** The same mix of sizes, with no subject twice. */
   FRESH,
   /** See {@link SmallAudits}. */
-  SMALL,
-  /** One small audit on each loop in turn. It teaches what the main job would in a long time. */
-  LOOPS;
+  SMALL;
 
   /** The options that choose one. */
   static final class Options {
@@ -21,14 +19,11 @@ enum Workload {
     @Option(names = "--small", description = "Asks audits of about 250 rows over 50 peers.")
     boolean small;
 
-    @Option(names = "--loops", description = "Asks one audit on each loop in turn, to teach them.")
-    boolean loops;
-
     Workload chosen() {
-      if (fresh ? small || loops : small && loops) {
-        throw new IllegalArgumentException("give only one of --fresh, --small and --loops");
+      if (fresh && small) {
+        throw new IllegalArgumentException("give only one of --fresh and --small");
       }
-      return fresh ? FRESH : small ? SMALL : loops ? LOOPS : REPEATED;
+      return fresh ? FRESH : small ? SMALL : REPEATED;
     }
   }
 }

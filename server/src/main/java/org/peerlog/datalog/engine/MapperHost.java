@@ -2,8 +2,6 @@ package org.peerlog.datalog.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import org.peerlog.datalog.engine.path.Learner;
-import org.peerlog.datalog.store.UnreadableException;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +12,7 @@ import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.evaluation.QueryContext;
 import org.peerlog.datalog.engine.evaluation.Workspace;
 import org.peerlog.datalog.engine.origin.CoordinatorContext;
+import org.peerlog.datalog.engine.path.Learner;
 import org.peerlog.datalog.engine.path.Mapper;
 import org.peerlog.datalog.engine.path.MappingContext;
 import org.peerlog.datalog.engine.site.SiteContext;
@@ -23,9 +22,8 @@ import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;
-import org.peerlog.datalog.store.Pin;
-import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.store.UnreadableException;
 import org.peerlog.datalog.value.Date;
 
 /** Runs a {@link Learner} in an engine, within the same limits of memory and fuel as a query. */

@@ -1,7 +1,7 @@
 package org.peerlog.datalog.store;
 
-import java.util.stream.IntStream;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
 

@@ -1,7 +1,6 @@
 package org.peerlog.datalog.store;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Index;

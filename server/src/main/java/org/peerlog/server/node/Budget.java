@@ -1,6 +1,5 @@
 package org.peerlog.server.node;
 
-import org.peerlog.supply.rules.SupplyLoops;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import org.peerlog.peer.config.Settings;
 import org.peerlog.peer.process.OpenFiles;
 import org.peerlog.server.http.exchange.HttpLimits;
 import org.peerlog.server.node.query.Workers;
+import org.peerlog.supply.rules.SupplyLoops;
 
 /**
  * Divides a process's cores and memory among its parts, where the configuration leaves that open.
@@ -67,7 +67,9 @@ final class Budget {
         bytes(Settings.PATHS_MEMORY, heapBytes / 12),
         PathSettings.USUAL_DEEP,
         Collections.max(List.of(retention, PathSettings.LEAST_LIFETIME)),
-        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)), SupplyLoops.PROBE_STARTS, folder.get(Settings.PATHS_PROBE));
+        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)),
+        SupplyLoops.PROBE_STARTS,
+        folder.get(Settings.PATHS_PROBE));
   }
 
   Workers.Settings workers(Hints hints) {

@@ -1,9 +1,9 @@
 package org.peerlog.datalog.engine;
 
-import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.store.Page;

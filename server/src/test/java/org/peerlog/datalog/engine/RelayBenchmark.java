@@ -2,7 +2,6 @@ package org.peerlog.datalog.engine;
 
 import static org.peerlog.datalog.engine.EngineBenchmark.WORLD;
 
-import org.peerlog.supply.rules.SupplyLoops;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -45,6 +44,7 @@ import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Writes;
 import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.rules.SupplyLoops;
 import org.peerlog.supply.sweep.SweepGuard;
 
 /**
@@ -56,16 +56,17 @@ import org.peerlog.supply.sweep.SweepGuard;
  * <p>Arguments: the number of nodes, and then any number of runs, each as "rate,round
  * trip,jitter,loss,resend,audits", such as "100,40,10,0.5,200,600". Times are in milliseconds, and
  * the loss is a percentage. Each run asks new audits, so only the first is cold. Between runs,
- * "wait,S" lets S seconds pass and says how many loops are then known, and "forget,N" restarts node N without its
- * paths.
+ * "wait,S" lets S seconds pass and says how many loops are then known, and "forget,N" restarts node
+ * N without its paths.
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
- * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit or a probe. {@code -Dprobes=false} leaves the learning to the audits. {@code -Dmodes=true}
- * gives the audit the modes of the standard rules. {@code -Dstream} chooses the first run's audits,
- * and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the machines unequal. {@code
- * -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first
- * on its link in a turn, and for ending a sleep.
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit or a probe. {@code
+ * -Dprobes=false} leaves the learning to the audits. {@code -Dmodes=true} gives the audit the modes
+ * of the standard rules. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects}
+ * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
+ * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
+ * turn, and for ending a sleep.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -79,7 +80,12 @@ public final class RelayBenchmark implements Snapshots {
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
   private static final PathSettings PATHS =
-      PATHS_BYTES == 0 ? PathSettings.OFF : PathSettings.of(PATHS_BYTES, PathSettings.USUAL_DEEP).withProbes(SupplyLoops.PROBE_STARTS, Boolean.parseBoolean(System.getProperty("probes", "true")));
+      PATHS_BYTES == 0
+          ? PathSettings.OFF
+          : PathSettings.of(PATHS_BYTES, PathSettings.USUAL_DEEP)
+              .withProbes(
+                  SupplyLoops.PROBE_STARTS,
+                  Boolean.parseBoolean(System.getProperty("probes", "true")));
   private static final String MODES =
       Boolean.getBoolean("modes") ? ".mode source(+, ?, ?). .mode status(+, ?)." : "";
   private static final Audits.Subjects SUBJECTS =

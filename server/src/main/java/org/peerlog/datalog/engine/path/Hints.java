@@ -2,10 +2,9 @@ package org.peerlog.datalog.engine.path;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Iterator;
-import org.peerlog.datalog.value.Date;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Row;
 
 /**

@@ -1,10 +1,10 @@
 package org.peerlog.datalog.engine.path;
 
-import java.util.Set;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.value.ByteReader;

@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine.path;
 
-import org.peerlog.datalog.value.Date;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,23 +9,20 @@ import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.Disclosures;
-import org.peerlog.datalog.engine.evaluation.Exports;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.path.MappingStep.Beyond;
 import org.peerlog.datalog.engine.path.MappingStep.Copy;
 import org.peerlog.datalog.engine.path.MappingStep.Visit;
 import org.peerlog.datalog.engine.wire.Message;
-import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.value.ByteReader;
-import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Date;
 
 /**
  * Learns paths for the peers whose primaries are on this node, mostly while no query has work here.
  *
- * <p>A <i>mapping</i> follows all the tail calls below a subgoal that a query or a probe has reached, and
- * returns no answers. Each subgoal that calls another peer becomes a {@link Candidate}, which
- * replies to its callers.
+ * <p>A <i>mapping</i> follows all the tail calls below a subgoal that a query or a probe has
+ * reached, and returns no answers. Each subgoal that calls another peer becomes a {@link
+ * Candidate}, which replies to its callers.
  *
  * <p>Invariant: a mapping sends a peer only bindings that a call of its first subgoal would send
  * it.
@@ -103,9 +99,7 @@ public final class Mapper {
 
   /** When it next has work, which may be in the past, or {@link Long#MAX_VALUE}. */
   long wakesAt() {
-    return waitingBytes > 0
-        ? Long.MIN_VALUE
-        : Math.min(outbox.dueAt(), nextSettlesAt());
+    return waitingBytes > 0 ? Long.MIN_VALUE : Math.min(outbox.dueAt(), nextSettlesAt());
   }
 
   /** Works for one slice. If that throws, only the step in hand is lost. */
@@ -222,7 +216,9 @@ public final class Mapper {
     }
     boolean goesOn = known == null || known.mappedAt + pause < now;
     Set<Call> callees =
-        at != null && goesOn && visit.depth() < DEEPEST_MAPPING && recent.admits(visit) ? calleesOf(at, visit.call(), caller) : Set.of();
+        at != null && goesOn && visit.depth() < DEEPEST_MAPPING && recent.admits(visit)
+            ? calleesOf(at, visit.call(), caller)
+            : Set.of();
     if (!callees.isEmpty()) {
       Candidate candidate =
           known != null

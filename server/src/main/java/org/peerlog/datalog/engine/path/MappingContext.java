@@ -1,12 +1,12 @@
 package org.peerlog.datalog.engine.path;
 
-import org.peerlog.datalog.store.Snapshot;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Disclosures;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Date;
 
 /** What a {@link Learner} needs from the engine that it runs in. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.function.BiConsumer;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.value.ByteWriter;
 

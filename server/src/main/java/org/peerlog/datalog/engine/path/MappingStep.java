@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine.path;
 
-import org.peerlog.datalog.value.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.SubgoalId;
@@ -9,6 +8,7 @@ import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Row;
 
 /** What one mapper tells another. Any step may be lost. */
 sealed interface MappingStep {

@@ -1,10 +1,10 @@
 package org.peerlog.datalog.engine.path;
 
-import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.engine.api.ProbeStarts;
 import java.time.Duration;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.ProbeStarts;
 
 /**
  * @param memoryBytes for a node's links
@@ -14,7 +14,13 @@ import org.peerlog.datalog.directory.Peer;
  * @param probes null if the node knows of no goal to probe
  * @param startsProbes whether its peers probe their own keys. They pass on others' probes anyway.
  */
-public record PathSettings(long memoryBytes, int deep, Duration lifetime, Set<String> optedOut, @Nullable ProbeStarts probes, boolean startsProbes) {
+public record PathSettings(
+    long memoryBytes,
+    int deep,
+    Duration lifetime,
+    Set<String> optedOut,
+    @Nullable ProbeStarts probes,
+    boolean startsProbes) {
   public static final int USUAL_DEEP = 12;
   public static final Duration LEAST_LIFETIME = Duration.ofDays(1);
 

@@ -1,8 +1,5 @@
 package org.peerlog.datalog.engine.path;
 
-import org.peerlog.datalog.language.ast.Export;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,10 +9,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.ProbeStarts;
-import org.peerlog.datalog.engine.evaluation.Exports;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.path.MappingStep.Probe;
 import org.peerlog.datalog.language.ast.Declaration;
+import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.store.Snapshot;
@@ -81,14 +78,16 @@ final class Prober {
   private long chance;
   private int fuel;
 
-  Prober(Hints hints, ProbeStarts starts, MappingContext context, CallReader reader, Mapper mapper) {
+  Prober(
+      Hints hints, ProbeStarts starts, MappingContext context, CallReader reader, Mapper mapper) {
     this.hints = hints;
     this.starts = starts;
     this.context = context;
     this.reader = reader;
     this.mapper = mapper;
     outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS);
-    waiting = new ProbeQueue(Math.clamp(hints.settings().memoryBytes() / PROBE_BYTES, 1024, 1 << 17));
+    waiting =
+        new ProbeQueue(Math.clamp(hints.settings().memoryBytes() / PROBE_BYTES, 1024, 1 << 17));
     deep = hints.settings().deep();
     renewedIn = hints.period();
     lookAt = hints.settings().startsProbes() ? context.nowMillis() : Long.MAX_VALUE;
@@ -186,7 +185,9 @@ final class Prober {
       follow(callOf(peer, Row.of(key)), null, 0, wide);
     } else {
       own.advance(
-          now, key -> follow(callOf(peer, Row.of(key)), null, 0, ++chance % WIDE_ONE_IN == 0 ? wide : 0));
+          now,
+          key ->
+              follow(callOf(peer, Row.of(key)), null, 0, ++chance % WIDE_ONE_IN == 0 ? wide : 0));
     }
   }
 
@@ -203,7 +204,8 @@ final class Prober {
       return;
     }
     hints.counter(Hints.Event.PROBES).increment();
-    Set<Call> callees = reader.calleesOf(at, call, caller, link == null ? credit + 2 : TailCalls.MOST);
+    Set<Call> callees =
+        reader.calleesOf(at, call, caller, link == null ? credit + 2 : TailCalls.MOST);
     if (callees.isEmpty()) {
       return;
     }

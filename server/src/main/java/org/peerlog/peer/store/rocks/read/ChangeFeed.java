@@ -1,7 +1,5 @@
 package org.peerlog.peer.store.rocks.read;
 
-import org.peerlog.datalog.value.Value;
-import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -14,6 +12,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.KeyHashes;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.peerlog.peer.store.rocks.facts.Events;
 import org.peerlog.peer.store.rocks.facts.StoredIndex;
 
@@ -240,7 +240,8 @@ public final class ChangeFeed {
     byte[] space = MetadataKeys.space(index.id());
     return eventsBetween(after, through) instanceof List<byte[]> events
         ? events.stream()
-            .filter(each -> MetadataKeys.startsWith(each, space) && Events.added(Events.stamp(each)))
+            .filter(
+                each -> MetadataKeys.startsWith(each, space) && Events.added(Events.stamp(each)))
             .map(Events::lead)
             .toList()
         : null;
