@@ -2,11 +2,17 @@ package org.peerlog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +22,7 @@ import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.PeerClient;
 
 /**
  * Verified paths, with the usual settings, on a loop through 90 peers on 3 nodes. It counts the
@@ -32,7 +39,14 @@ class LongLoopIT {
   @Test
   void aLoopTakesFewHopsOnceItIsLearnedAndStillDoesAfterARestart(@TempDir Path scratch)
       throws Exception {
-    try (var cluster = LocalCluster.start(scratch, RING.peers(), 3)) {
+    try (var cluster = LocalCluster.init(scratch, RING.peers(), 3)) {
+      for (LocalNode node : cluster.nodes()) {
+        Files.writeString(
+            node.folder().resolve("node.conf"),
+            "\npaths.probe = false\n",
+            StandardOpenOption.APPEND);
+      }
+      cluster.up();
       RING.install(cluster);
       assertThat(hops(cluster, "p0", RING.answer())).isGreaterThan(MANY_HOPS);
 
@@ -59,6 +73,69 @@ class LongLoopIT {
         awaitFewHops(cluster, origin);
       }
     }
+  }
+
+  @Test
+  void probesFindALoopBeforeItsFirstAudit(@TempDir Path scratch) throws Exception {
+    try (var cluster = LocalCluster.start(scratch, RING.peers(), 3)) {
+      RING.install(cluster);
+      awaitLinks(cluster, 2 * RING.peers().size());
+      assertThat(hops(cluster, "p7", RING.answer())).isLessThanOrEqualTo(FEW_HOPS);
+
+      // The loop now goes by another part of p31's.
+      cluster.owner("p31").write(new Changes().add("bom", "detour", "part-p32", "p32"));
+      cluster
+          .owner("p30")
+          .write(
+              new Changes()
+                  .remove("bom", "part-p30", "part-p31", "p31")
+                  .add("bom", "part-p30", "detour", "p31"));
+      awaitLinks(cluster, 2 * RING.peers().size() + 2);
+
+      PeerClient supplier = cluster.owner("p32").eachCopy().getFirst();
+      Instant limit = Instant.now().plus(Duration.ofMinutes(2));
+      while (learningAt(supplier).isEmpty()) {
+        assertThat(Instant.now()).as("the probes are logged").isBefore(limit);
+        Thread.sleep(200);
+      }
+      assertThat(learningAt(supplier))
+          .allSatisfy(
+              entry -> {
+                assertThat(entry.path("relation").asText()).isEqualTo("source");
+                assertThat(entry.path("caller").asText()).isIn("p31", "p32");
+                assertThat(entry.path("tuples").asInt(-1)).isZero();
+              });
+    }
+  }
+
+  private static List<JsonNode> learningAt(PeerClient copy) throws IOException {
+    List<JsonNode> entries = new ArrayList<>(copy.get("/disclosures").findParents("asker"));
+    entries.removeIf(entry -> !entry.path("asker").asText().equals("(walk)"));
+    return entries;
+  }
+
+  private static void awaitLinks(LocalCluster cluster, int links) throws Exception {
+    Instant limit = Instant.now().plus(Duration.ofMinutes(2));
+    while (links(cluster) < links) {
+      assertThat(Instant.now()).as("the loop is found").isBefore(limit);
+      Thread.sleep(200);
+    }
+  }
+
+  private static double links(LocalCluster cluster) throws IOException {
+    double links = 0;
+    for (String peer : RING.peers().subList(0, cluster.nodes().size())) {
+      URI primary = cluster.owner(peer).nodes().getFirst();
+      try (InputStream metrics = primary.resolve("/metrics").toURL().openStream()) {
+        links +=
+            new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> line.startsWith("peerlog_paths_links "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                .sum();
+      }
+    }
+    return links;
   }
 
   private static void awaitFewHops(LocalCluster cluster, String origin) throws Exception {

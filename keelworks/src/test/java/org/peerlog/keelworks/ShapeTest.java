@@ -169,7 +169,11 @@ class ShapeTest {
                 });
       }
     }
-    assertThat(IntStream.range(0, world.scale().programmes()).boxed().flatMapToLong(world.graph()::loopStarts).mapToObj(part -> Ask.audit(Parts.maker(part), part)))
+    assertThat(
+            IntStream.range(0, world.scale().programmes())
+                .boxed()
+                .flatMapToLong(world.graph()::loopStarts)
+                .mapToObj(part -> Ask.audit(Parts.maker(part), part)))
         .map(Ask::subject)
         .hasSizeGreaterThan(400)
         .containsExactlyInAnyOrderElementsOf(scrap);

@@ -155,6 +155,18 @@ final class History {
           .noneMatch(between -> between.written().contains(keyHash));
     }
 
+    /** Like a store, it knows only of small writes. */
+    @Override
+    public @Nullable List<Value> leadsWrittenSince(Index index, long earlier) {
+      Set<Fact> before = new HashSet<>(versions.get((int) earlier).facts());
+      List<Value> leads =
+          versions.get((int) version).facts().stream()
+              .filter(fact -> fact.relation().equals(index.relation()) && !before.contains(fact))
+              .map(fact -> fact.row().getFirst())
+              .toList();
+      return leads.size() <= 3 ? leads : null;
+    }
+
     @Override
     public Program program() {
       return state.program();

@@ -51,6 +51,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--paths", description = "Have nodes learn paths; goes with --modes and --liar.")
   boolean paths;
 
+  @Option(names = "--probes", description = "As --paths, while members probe; goes with --liar.")
+  boolean probes;
+
   @Option(names = "--walks", description = "Ask only pulled walks; goes with --liar and --outages.")
   boolean walks;
 
@@ -138,6 +141,9 @@ final class Simulate implements Callable<Integer> {
     if (busy) {
       return Simulation.runWithBusyNodes(seed, paths, trace);
     }
+    if (probes) {
+      return Simulation.runWithProbes(seed, liar, trace);
+    }
     if (paths) {
       return Simulation.runWithPaths(seed, modes, liar, trace);
     }
@@ -163,6 +169,7 @@ final class Simulate implements Callable<Integer> {
         seed,
         failure,
         (paths ? " --paths" : "")
+            + (probes ? " --probes" : "")
             + (walks ? " --walks" : "")
             + (threeCopies ? " --three-copies --lost-disks=" + lostDisks : "")
             + (consults ? " --consults" : "")

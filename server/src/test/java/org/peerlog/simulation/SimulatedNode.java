@@ -209,6 +209,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     if (--crashes == 0) {
       // Nothing that was sent to it while it was down can reach it now.
       incarnation++;
+      if (startsProbes()) {
+        ring();
+      }
     }
   }
 
@@ -270,13 +273,19 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     copies.isInTurn = false;
   }
 
-  private void ring() {
+  /** Has the engine say when it next wants to wake. */
+  void ring() {
     alarmAt = Long.MAX_VALUE;
     handle(_ -> {});
   }
 
   boolean isEmpty() {
     return footprint().equals(NOTHING) && memory.heldBytes() == 0;
+  }
+
+  /** It then looks for writes every second. */
+  boolean startsProbes() {
+    return pathSettings.startsProbes();
   }
 
   boolean hasTimers() {

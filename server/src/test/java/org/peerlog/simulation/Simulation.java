@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,20 +57,28 @@ final class Simulation {
 
   private int proofsToAsk;
   private boolean hasOutages;
+  private long linksFromProbes;
+
+  private enum Learning {
+    NONE,
+    BY_QUERIES,
+    BY_PROBES
+  }
 
   private Simulation(
       long seed, Function<Dice, Workload> workloads, boolean proving, boolean tracing) {
-    this(seed, workloads, proving, /* learnsPaths= */ false, 2, tracing);
+    this(seed, workloads, proving, Learning.NONE, 2, tracing);
   }
 
   private Simulation(
       long seed,
       Function<Dice, Workload> workloads,
       boolean proving,
-      boolean learnsPaths,
+      Learning learning,
       int mostCopies,
       boolean tracing) {
     this.proving = proving;
+    boolean learnsPaths = learning != Learning.NONE;
     dice = new Dice(seed);
     scheduler = new Scheduler(tracing);
     consortium = new Consortium(dice.split(), workloads.apply(dice.split()), scheduler, mostCopies);
@@ -79,6 +88,9 @@ final class Simulation {
     Tuning drawn = Tuning.draw(dice.split(), extras.split());
     Tuning tuning =
         learnsPaths ? drawn.withPaths(extras.split(), consortium.workload.peers()) : drawn;
+    if (learning == Learning.BY_PROBES && consortium.workload instanceof LongChains chains) {
+      tuning = tuning.withProbes(chains.probeStarts());
+    }
     for (int id = 0; id < consortium.directory.nodes().size(); id++) {
       network.nodes.add(
           new SimulatedNode(id, scheduler, network, consortium, tuning, dice.split()));
@@ -87,11 +99,12 @@ final class Simulation {
     pathFaults = new PathFaults(scheduler, network, consortium, nemesis, extras.split());
     wiretap.pathListener = pathFaults;
     judge = new Judge(scheduler, consortium, network, wiretap, nemesis, tuning);
+    Tuning chosen = tuning;
     scheduler.trace(
         () ->
             "%s on %d nodes, %s, %s"
                 .formatted(
-                    consortium.directory.peers(), network.nodes.size(), nemesis.weather, tuning));
+                    consortium.directory.peers(), network.nodes.size(), nemesis.weather, chosen));
   }
 
   /**
@@ -160,8 +173,7 @@ final class Simulation {
   /** Most peers have a second replica, and writes skip either. Odd seeds ask pulled walks. */
   static Coverage runWithThreeCopies(long seed, LostDisks lostDisks, boolean tracing) {
     Function<Dice, Workload> workloads = seed % 2 == 0 ? Workload::draw : Workload::drawForWalks;
-    var run =
-        new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ false, 3, tracing);
+    var run = new Simulation(seed, workloads, /* proving= */ false, Learning.NONE, 3, tracing);
     // A node that has started within a few milliseconds of a query may have crashed during it.
     run.scheduler.runUntil(SECOND, () -> false);
     for (Peer peer : run.peers()) {
@@ -221,10 +233,27 @@ final class Simulation {
     return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
   }
 
+  /** As with paths, but the members probe their own keys before any query, and amid the faults. */
+  static Coverage runWithProbes(long seed, boolean hasLiar, boolean tracing) {
+    Simulation run = toLearnPaths(seed, Workload::drawForPaths, Learning.BY_PROBES, tracing);
+    Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.WITH_PATHS) : null;
+    run.learnAndSpoilPaths(seed);
+    Coverage coverage =
+        run.run()
+            .plus(
+                new Coverage(
+                    new TreeMap<>(Map.of("paths: links from probes", run.linksFromProbes)), 0));
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
   private static Simulation toLearnPaths(
       long seed, Function<Dice, Workload> workloads, boolean tracing) {
-    var run =
-        new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ true, 2, tracing);
+    return toLearnPaths(seed, workloads, Learning.BY_QUERIES, tracing);
+  }
+
+  private static Simulation toLearnPaths(
+      long seed, Function<Dice, Workload> workloads, Learning learning, boolean tracing) {
+    var run = new Simulation(seed, workloads, /* proving= */ false, learning, 2, tracing);
     if (run.consortium.workload instanceof LongChains chains && chains.hidesKeys()) {
       run.network.keyWatch = new KeyWatch(run.consortium, chains);
     }
@@ -283,6 +312,11 @@ final class Simulation {
   private void learnPaths() {
     if (dice.chance(0.7)) {
       peers().forEach(consortium::mendLinks);
+    }
+    if (network.nodes.getFirst().startsProbes()) {
+      network.nodes.forEach(SimulatedNode::ring);
+      scheduler.runUntil(scheduler.now() + TIME_TO_MAP_AGAIN, () -> false);
+      linksFromProbes = network.links().size();
     }
     for (int left = QUERIES_TO_LEARN_FROM; left > 0; left--) {
       ask();
@@ -485,7 +519,7 @@ final class Simulation {
       scheduler.runUntil(scheduler.now() + TIME_FOR_WALKS_TO_END, () -> false);
     }
     for (SimulatedNode node : network.nodes) {
-      if (node.isEmpty() && node.hasTimers()) {
+      if (node.isEmpty() && node.hasTimers() && !node.startsProbes()) {
         throw new AssertionError("n" + node.id + " holds nothing, and yet wants to wake");
       }
     }

@@ -141,6 +141,19 @@ class SimulationTest {
 
   @Test
   @Tag("long")
+  void everyPromiseHoldsWhileMembersProbe() {
+    Coverage coverage =
+        LongStream.range(0, 60)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithProbes(seed, seed % 3 == 0, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("paths: links from probes")).isGreaterThan(300);
+    assertThat(coverage.counts().get("paths: seeds that started links")).isGreaterThan(8);
+  }
+
+  @Test
+  @Tag("long")
   void andOnManyMoreSeedsWhichMeetEveryReasonForAnIncompleteAnswer() {
     Coverage coverage = run(300, 3000);
     assertThat(coverage.counts().get("parcels under a stale key")).isGreaterThan(10);

@@ -5,6 +5,7 @@ import static org.peerlog.simulation.Scheduler.MICROSECOND;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.api.ProbeStarts;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.simulation.workload.Dice;
 
@@ -52,6 +53,10 @@ record Tuning(
         new PathSettings(
             bytes, dice.pick(1, 2, 2, 3, 4, 6), PathSettings.LEAST_LIFETIME, optedOut, null, false);
     return new Tuning(limits, memoryBytes, pageRows, turnNanos, settings);
+  }
+
+  Tuning withProbes(ProbeStarts starts) {
+    return new Tuning(limits, memoryBytes, pageRows, turnNanos, paths.withProbes(starts, true));
   }
 
   boolean isShortOfMemory() {

@@ -12,8 +12,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.peerlog.datalog.engine.api.ProbeStarts;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.error.InvalidException;
+import org.peerlog.datalog.plan.Adornment;
+import org.peerlog.datalog.plan.Evidence;
+import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Value;
 
@@ -100,6 +104,15 @@ public final class LongChains implements Workload {
   /** Whether no answer holds a key, so that a key travels only as the binding of a call. */
   public boolean hidesKeys() {
     return !columns.contains(Column.KEY);
+  }
+
+  /** The first chain, from every key that has a link. */
+  public ProbeStarts probeStarts() {
+    var pattern = new byte[1 + columns.size()];
+    for (int i = 0; i < pattern.length; i++) {
+      pattern[i] = i == 0 ? Adornment.BOUND : (byte) (i - 1);
+    }
+    return new ProbeStarts(new Goal("c0", new Adornment(pattern), Evidence.NONE), "link");
   }
 
   public String maker(String key) {

@@ -91,12 +91,16 @@ public final class Hints {
 
   /**
    * A node that is half full keeps no more paths. Without its path a link costs a query one more
-   * hop, but without the link every path through it would stop short.
+   * hop, but without the link every path through it would stop short. A link that forks gives way
+   * sooner, so that one dense graph can't take the room of all the loops.
    */
   public synchronized void keep(Link link) {
     forget(byName.get(link.name()));
     forget(bySubgoal.get(link.subgoal().fingerprint(0)));
-    Link kept = hasRoom() ? link : link.withPath(Row.EMPTY);
+    Link kept =
+        hasRoom() && (link.successors().size() <= 1 || bytes < settings.memoryBytes() / 4)
+            ? link
+            : link.withPath(Row.EMPTY);
     byte[] encoded = kept.writeTo(new ByteWriter(256)).toArray();
     byName.put(link.name(), encoded);
     bySubgoal.put(link.subgoal().fingerprint(0), encoded);

@@ -44,7 +44,7 @@ final class Prober {
    */
   private static final int WIDE_CREDIT_PER_STEP = 2;
 
-  private static final int WIDE_ONE_IN = Integer.getInteger("wide", 16);
+  private static final int WIDE_ONE_IN = 16;
 
   /** For each millisecond of work it rests so many: a third of a core, or less beside queries. */
   private static final int REST = 2;

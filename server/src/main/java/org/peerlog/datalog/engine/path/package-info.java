@@ -19,8 +19,9 @@
  *
  * <p>So a query only makes sooner some calls that it would have made anyway, whatever a path says.
  *
- * <p>A call that comes after many hops has the {@code Mapper} follow the tail calls below it. Each
- * {@code Candidate} on the way then works out its path.
+ * <p>The {@code Learner} finds the paths. Its {@code Prober} looks for loops when the node is idle.
+ * A probe or a call that comes after many hops has the {@code Mapper} follow the tail calls below
+ * it. Each {@code Candidate} on the way then works out its path.
  *
  * <p>What bounds the memory of paths (see {@code org.peerlog.datalog.memory}):
  *
@@ -33,8 +34,10 @@
  *   <li>{@code Mapper.candidates}, {@code settlesAt}, {@code withNews}: one for each 4 kB of the
  *       memory for paths, or 1,024 if that is more.
  *   <li>A {@code Candidate}, {@code TailCalls}: 16 callers, 64 callees and a path of 256.
- *   <li>{@code Mapper.unlogged}: one for each peer here, caller and relation, for 10 s.
+ *   <li>{@code CallReader.unlogged}: one for each peer here, caller and relation, for 10 s.
  *   <li>{@code RecentVisits}, {@code MappingOutbox}: 65,536 slots; 64 KiB for each node.
+ *   <li>{@code ProbeQueue}: one probe for each kB of the memory for paths, from 1,024 to 131,072.
+ *   <li>{@code ProbeRounds}: one page of keys, and 4,096 written ones, for each peer here.
  * </ul>
  */
 package org.peerlog.datalog.engine.path;

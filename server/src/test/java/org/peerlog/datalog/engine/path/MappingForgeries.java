@@ -9,6 +9,7 @@ import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Dates;
+import org.peerlog.datalog.value.Row;
 
 /** Makes well-formed steps of mappings that no honest node would send. */
 public final class MappingForgeries {
@@ -18,6 +19,13 @@ public final class MappingForgeries {
   public static Message.Mapping mappingOf(int caller, Call call) {
     var out = new ByteWriter(64);
     new MappingStep.Visit(caller, call, Dates.TODAY, 0, 1, null).writeTo(out);
+    return new Message.Mapping(out.toArray());
+  }
+
+  /** As if the caller had begun it, but for any part. */
+  public static Message.Mapping probe(int caller, int peer, Row binding) {
+    var out = new ByteWriter(64);
+    new MappingStep.Probe(caller, peer, binding, 1, 1).writeTo(out);
     return new Message.Mapping(out.toArray());
   }
 

@@ -1,0 +1,1 @@
+# Probes: loops are known before anyone asks

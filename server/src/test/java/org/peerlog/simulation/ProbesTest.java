@@ -1,0 +1,250 @@
+package org.peerlog.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.simulation.Scheduler.MICROSECOND;
+import static org.peerlog.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.path.Hints;
+import org.peerlog.datalog.engine.path.Link;
+import org.peerlog.datalog.engine.path.MappingForgeries;
+import org.peerlog.datalog.engine.path.PathSettings;
+import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.simulation.workload.BillsWithLoops;
+import org.peerlog.simulation.workload.BillsWithLoops.Part;
+import org.peerlog.simulation.workload.Dice;
+import org.peerlog.supply.rules.SupplyLoops;
+
+/**
+ * No query is ever asked here. What the nodes know is compared with a plain search of the bills.
+ */
+class ProbesTest {
+  private static final long MINUTE = 60 * SECOND;
+  private static final long HOUR = 60 * MINUTE;
+
+  private final Scheduler scheduler = new Scheduler(false);
+  private BillsWithLoops bills = new BillsWithLoops(new Dice(0));
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private Consortium consortium = new Consortium(new Dice(0), bills, scheduler);
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 0.25", "4, 0.25", "5, 0.5", "6, 1"})
+  void everyLoopIsKnownWithinFiveMinutes(long seed, double shareOfPartsThatFork) {
+    start(seed, 2000, _ -> true);
+    for (int loop = 0; loop < 5; loop++) {
+      var _ = bills.addLoop(shareOfPartsThatFork);
+    }
+    load(_ -> true);
+    pass(5 * MINUTE);
+
+    assertThat(bills.partsOnLoops()).hasSizeGreaterThanOrEqualTo(5 * 20);
+    assertThat(unknown()).isEmpty();
+  }
+
+  @Test
+  void billsWithoutLoopsLeaveNoLinks() {
+    start(7, 4000, _ -> true);
+    load(_ -> true);
+    pass(5 * MINUTE);
+
+    assertThat(count(Hints.Event.PROBES)).isGreaterThan(2000);
+    assertThat(count(Hints.Event.MAPPINGS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oneWillingMemberIsEnough(long seed) {
+    start(seed, 30_000, node -> node == 0);
+    for (int loop = 0; loop < 5; loop++) {
+      var _ = bills.addLoop(0);
+    }
+    load(_ -> true);
+    pass(HOUR);
+
+    assertThat(unknown()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void loopsAreFoundAlthoughSomeMembersLoadLate(long seed) {
+    start(seed, 10_000, _ -> true);
+    for (int loop = 0; loop < 5; loop++) {
+      var _ = bills.addLoop(0);
+    }
+    load(peer -> peer % 10 != 0);
+    pass(6 * MINUTE);
+    assertThat(unknown()).isNotEmpty();
+    load(_ -> true);
+    pass(5 * MINUTE);
+
+    assertThat(unknown()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void loopsThatWritesCloseOrRerouteAreKnownInSeconds(long seed) {
+    start(seed, 1000, _ -> true);
+    List<Part> loop = bills.addLoop(0.25);
+    bills.removeLine(loop.getLast(), loop.getFirst());
+    load(_ -> true);
+    pass(HOUR);
+    bills.addLine(loop.getLast(), loop.getFirst());
+    load(_ -> true);
+    pass(15 * SECOND);
+    assertThat(bills.partsOnLoops()).containsAll(loop);
+    assertThat(unknown()).isEmpty();
+
+    pass(MINUTE);
+    Part detour = bills.newPart(loop.get(4).maker());
+    bills.removeLine(loop.get(3), loop.get(4));
+    bills.addLine(loop.get(3), detour);
+    bills.addLine(detour, loop.get(5));
+    load(_ -> true);
+    pass(15 * SECOND);
+    assertThat(bills.partsOnLoops()).contains(detour);
+    assertThat(unknown()).isEmpty();
+  }
+
+  @Test
+  @Tag("long")
+  void onceAllIsKnownNothingIsSentUntilThePathsAreRenewed() {
+    start(8, 1000, _ -> true);
+    var _ = bills.addLoop(0.25);
+    load(_ -> true);
+    pass(HOUR);
+    long frames = count(Hints.Event.FRAMES);
+    pass(10 * HOUR);
+    assertThat(count(Hints.Event.FRAMES)).isEqualTo(frames);
+
+    pass(15 * HOUR);
+    assertThat(unknown()).isEmpty();
+    long halfADayAgo = (scheduler.now() - 12 * HOUR) / (5 * MINUTE) - 2;
+    assertThat(nodes.stream().flatMap(node -> node.hints().links().stream()).filter(Link::hasPath))
+        .allMatch(link -> link.mappedIn() >= halfADayAgo);
+  }
+
+  @Test
+  void withTheSettingOffAFrameSendsOutOnlyWhatItsOwnPartLeadsTo() {
+    start(9, 2000, _ -> false);
+    List<Part> loop = bills.addLoop(0);
+    List<Part> other = bills.addLoop(0);
+    load(_ -> true);
+    pass(HOUR);
+    assertThat(count(Hints.Event.FRAMES)).isZero();
+
+    Part first = loop.getFirst();
+    var probe = MappingForgeries.probe(0, first.maker(), Row.of(Value.of(first.name())));
+    nodes.get(peer(first).primary()).receiveLie(peer(0).primary(), new Codec().encode(probe));
+    pass(HOUR);
+
+    assertThat(unknown()).containsExactlyInAnyOrderElementsOf(other);
+    assertThat(count(Hints.Event.PROBES)).isEqualTo(PathSettings.USUAL_DEEP);
+  }
+
+  @Test
+  void aMemberThatKeepsItsSourcesToItselfSendsNothingAndPassesNothingOn() {
+    start(10, 0, _ -> true);
+    List<Part> loop = bills.addLoop(0);
+    for (Peer peer : consortium.directory.peers()) {
+      String name = Consortium.name(peer);
+      Program closed = Program.parse(bills.rules(name) + ".export source to m0.");
+      consortium.history(peer).write(closed, bills.facts(name));
+    }
+    Part first = loop.getFirst();
+    var probe = MappingForgeries.probe(0, first.maker(), Row.of(Value.of(first.name())));
+    nodes.get(peer(first).primary()).receiveLie(peer(0).primary(), new Codec().encode(probe));
+    pass(HOUR);
+
+    assertThat(count(Hints.Event.FRAMES)).isZero();
+  }
+
+  private void start(long seed, int ordinaryParts, IntPredicate startsProbes) {
+    var dice = new Dice(seed);
+    bills = new BillsWithLoops(dice.split());
+    consortium = new Consortium(dice.split(), bills, scheduler);
+    bills.addOrdinaryParts(ordinaryParts);
+    var network = new Network(scheduler, new Wiretap(scheduler), dice.split(), dice.split());
+    for (int id = 0; id < consortium.directory.nodes().size(); id++) {
+      var paths =
+          PathSettings.of(16 << 20, PathSettings.USUAL_DEEP)
+              .withProbes(SupplyLoops.PROBE_STARTS, startsProbes.test(id));
+      var tuning = new Tuning(EngineLimits.usual(0), 16 << 20, 64, 10 * MICROSECOND, paths);
+      nodes.add(new SimulatedNode(id, scheduler, network, consortium, tuning, dice.split()));
+    }
+    network.nodes.addAll(nodes);
+    nodes.forEach(SimulatedNode::ring);
+  }
+
+  /** Those peers write whatever their bills have gained or lost. */
+  private void load(IntPredicate peers) {
+    for (Peer peer : consortium.directory.peers()) {
+      String name = Consortium.name(peer);
+      History history = consortium.history(peer);
+      String rules = bills.rules(name) + ".export source.";
+      boolean isInstalled = history.program().source().equals(rules);
+      if (peers.test(peer.id())) {
+        history.write(isInstalled ? history.program() : Program.parse(rules), bills.facts(name));
+      }
+    }
+  }
+
+  private void pass(long time) {
+    scheduler.runUntil(scheduler.now() + time, () -> false);
+  }
+
+  /** The parts on loops that some copy lacks, or whose path lacks some part of their loop. */
+  private List<Part> unknown() {
+    return bills.partsOnLoops().stream()
+        .filter(part -> !peer(part).nodes().stream().allMatch(node -> isKnownAt(node, part)))
+        .toList();
+  }
+
+  private boolean isKnownAt(int node, Part part) {
+    List<Link> own = linksOf(node, part);
+    if (own.isEmpty() || !own.getFirst().hasPath()) {
+      return false;
+    }
+    Set<Long> path =
+        SubgoalId.readAll(own.getFirst().path().reader()).stream()
+            .map(SubgoalId::id)
+            .collect(Collectors.toSet());
+    return bills.loopOf(part).stream()
+        .map(each -> linksOf(peer(each).primary(), each))
+        .allMatch(links -> !links.isEmpty() && path.contains(links.getFirst().key().id()));
+  }
+
+  private List<Link> linksOf(int node, Part part) {
+    Row binding = Row.of(Value.of(part.name()));
+    return nodes.get(node).hints().links().stream()
+        .filter(link -> link.subgoal().binding().equals(binding))
+        .toList();
+  }
+
+  private long count(Hints.Event event) {
+    return nodes.stream().mapToLong(node -> node.hints().count(event)).sum();
+  }
+
+  private Peer peer(Part part) {
+    return peer(part.maker());
+  }
+
+  private Peer peer(int id) {
+    return requireNonNull(consortium.directory.peer(id));
+  }
+}
