@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
 
 /**
@@ -114,28 +114,31 @@ class LongLoopIT {
     return entries;
   }
 
+  /** A link is kept before its path has stopped growing, so this also waits for silence. */
   private static void awaitLinks(LocalCluster cluster, int links) throws Exception {
     Instant limit = Instant.now().plus(Duration.ofMinutes(2));
-    while (links(cluster) < links) {
+    double frames;
+    do {
       assertThat(Instant.now()).as("the loop is found").isBefore(limit);
-      Thread.sleep(200);
-    }
+      frames = total(cluster, "peerlog_paths_frames_total");
+      Thread.sleep(2000);
+    } while (total(cluster, "peerlog_paths_links") < links
+        || total(cluster, "peerlog_paths_frames_total") > frames);
   }
 
-  private static double links(LocalCluster cluster) throws IOException {
-    double links = 0;
-    for (String peer : RING.peers().subList(0, cluster.nodes().size())) {
-      URI primary = cluster.owner(peer).nodes().getFirst();
-      try (InputStream metrics = primary.resolve("/metrics").toURL().openStream()) {
-        links +=
+  private static double total(LocalCluster cluster, String metric) throws IOException {
+    double sum = 0;
+    for (Cluster.Node node : cluster.description().nodes()) {
+      try (InputStream metrics = node.url().resolve("/metrics").toURL().openStream()) {
+        sum +=
             new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
                 .lines()
-                .filter(line -> line.startsWith("peerlog_paths_links "))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                .filter(line -> line.startsWith(metric + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(metric.length())))
                 .sum();
       }
     }
-    return links;
+    return sum;
   }
 
   private static void awaitFewHops(LocalCluster cluster, String origin) throws Exception {

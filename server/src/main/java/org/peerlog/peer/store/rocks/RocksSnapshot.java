@@ -178,7 +178,7 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public Page scanLeads(Index index) {
-    return leadsFrom(index.relation(), null);
+    return leadsFrom(index, null);
   }
 
   @Override
@@ -186,9 +186,9 @@ final class RocksSnapshot implements Snapshot {
     return feed.leadsAdded(schema.index(index.ordinal()), earlier, version);
   }
 
-  private Page leadsFrom(String relation, byte @Nullable [] from) {
+  private Page leadsFrom(Index index, byte @Nullable [] from) {
     Heartbeat.beat();
-    SortedPage page = readSorted(relation, from, PAGE_ROWS);
+    SortedPage page = readSorted(index, from, PAGE_ROWS);
     List<Value> leads = new ArrayList<>();
     for (byte[] fact : page.facts()) {
       Value lead = Events.lead(fact);
@@ -199,7 +199,7 @@ final class RocksSnapshot implements Snapshot {
     return new Page(
         leads.toArray(Value.NONE),
         leads.size(),
-        page.resume() == null ? null : () -> leadsFrom(relation, page.resume()));
+        page.resume() == null ? null : () -> leadsFrom(index, page.resume()));
   }
 
   private Page read(Index index, Value[] key, boolean distinct) {
