@@ -139,6 +139,25 @@ class ProbesTest {
         .allMatch(link -> link.mappedIn() >= halfADayAgo);
   }
 
+  /** A third of the nodes lose their files of paths in that crash. */
+  @Test
+  void afterARestartOnlyTheNodesThatLostTheirFilesProbeAgain() {
+    start(11, 2000, _ -> true);
+    load(_ -> true);
+    pass(HOUR);
+    nodes.forEach(node -> node.crash(/* silently= */ false));
+    List<SimulatedNode> lost = nodes.stream().filter(node -> node.hints().changes() == 0).toList();
+    List<SimulatedNode> kept = nodes.stream().filter(node -> !lost.contains(node)).toList();
+    kept.forEach(SimulatedNode::restart);
+    pass(HOUR);
+    assertThat(kept).isNotEmpty();
+    assertThat(count(Hints.Event.PROBES)).isZero();
+
+    lost.forEach(SimulatedNode::restart);
+    pass(MINUTE);
+    assertThat(count(Hints.Event.PROBES)).isPositive();
+  }
+
   @Test
   void withTheSettingOffAFrameSendsOutOnlyWhatItsOwnPartLeadsTo() {
     start(9, 2000, _ -> false);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -53,6 +54,8 @@ public final class Hints {
 
   /** The least recently used comes first. */
   private final SequencedMap<SubgoalId, byte[]> byName = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Integer, ProbeProgress> probed = new TreeMap<>();
 
   @SuppressWarnings("ThreadLocalUsage") // The nodes of a simulation share a thread, and no state.
   private final ThreadLocal<Tickets> tickets = ThreadLocal.withInitial(Tickets::new);
@@ -135,14 +138,19 @@ public final class Hints {
 
   /**
    * In small pieces, since a hub's links take tens of megabytes. Queries are held up only while the
-   * links are listed.
+   * links are listed. The progress of probes comes last, after an empty link each, where release
+   * 0.3.0 stops reading.
    */
   public Stream<byte[]> encode() {
     List<byte[]> links;
+    var progress = new ByteWriter(64);
     synchronized (this) {
       links = List.copyOf(byName.values());
+      probed.values().forEach(each -> each.writeTo(progress.putBytes(new byte[0])));
     }
-    return links.stream().map(link -> new ByteWriter(16 + link.length).putBytes(link).toArray());
+    return Stream.concat(
+        links.stream().map(link -> new ByteWriter(16 + link.length).putBytes(link).toArray()),
+        Stream.of(progress.toArray()));
   }
 
   /**
@@ -151,8 +159,26 @@ public final class Hints {
   public synchronized void load(byte[] encoded) {
     var in = new ByteReader(encoded);
     while (in.remaining() > 0) {
-      keep(decode(in.getBytes()));
+      byte[] link = in.getBytes();
+      if (link.length > 0) {
+        keep(decode(link));
+      } else {
+        keep(ProbeProgress.readFrom(in));
+      }
     }
+  }
+
+  synchronized void keep(ProbeProgress progress) {
+    probed.put(progress.peer(), progress);
+    changes++;
+  }
+
+  synchronized @Nullable ProbeProgress progressOf(int peer) {
+    return probed.get(peer);
+  }
+
+  long wallMillis() {
+    return wallMillis.getAsLong();
   }
 
   synchronized boolean hasRoom() {

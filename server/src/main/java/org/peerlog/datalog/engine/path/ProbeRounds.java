@@ -20,7 +20,7 @@ import org.peerlog.datalog.value.Value;
 /**
  * Says which of one peer's own keys are due for a probe.
  *
- * <p>A key that a small write touches is due at once. After a load, new rules or a restart, eight
+ * <p>A key that a small write touches is due at once. After a load or new rules, eight
  * <i>rounds</i> each take an eighth of the keys. Every member of a loop can find it, so the first
  * rounds find nearly all. The pauses double, so that some rounds are still to come when a slower
  * member finishes its own load. After those there is one round a day, for whatever was lost.
@@ -44,7 +44,8 @@ final class ProbeRounds {
   private static final long NO_VERSION = -1;
 
   private final SequencedSet<Value> written = new LinkedHashSet<>();
-  private final long seed;
+  private final int peer;
+  private final Hints hints;
   private long generation;
   private long seenVersion = NO_VERSION;
 
@@ -89,28 +90,32 @@ final class ProbeRounds {
     }
   }
 
-  ProbeRounds(long seed, long now) {
-    this.seed = seed;
+  ProbeRounds(int peer, Hints hints, long now) {
+    this.peer = peer;
+    this.hints = hints;
     roundAt = now + AFTER_START_MILLIS;
   }
 
   /** Takes note of what has been written since the last look, and begins a round if one is due. */
   void look(Snapshot latest, Index table, long now) {
-    if (seenVersion == NO_VERSION || latest.generation() != generation) {
-      generation = latest.generation();
+    long seenBefore = seenVersion;
+    seenVersion = latest.version();
+    if (seenBefore == NO_VERSION) {
+      resume(now);
+    } else if (latest.generation() != generation) {
       probedVersion = NO_VERSION;
       written.clear();
       beginRounds(now);
-    } else if (!latest.isUnchanged(KeyHashes.ofRelation(table.relation()), seenVersion)) {
-      if (latest.leadsWrittenSince(table, seenVersion) instanceof List<Value> keys
+    } else if (!latest.isUnchanged(KeyHashes.ofRelation(table.relation()), seenBefore)) {
+      if (latest.leadsWrittenSince(table, seenBefore) instanceof List<Value> keys
           && written.size() + keys.size() <= MOST_WRITTEN) {
         written.addAll(keys);
       } else {
-        probedVersion = roundsSinceLoad < ROUNDS ? probedVersion : seenVersion;
+        probedVersion = roundsSinceLoad < ROUNDS ? probedVersion : seenBefore;
         beginRounds(now);
       }
     }
-    seenVersion = latest.version();
+    generation = latest.generation();
     if (round == null && roundAt <= now) {
       round = new Round(latest, table);
     }
@@ -136,6 +141,7 @@ final class ProbeRounds {
                 + (roundsSinceLoad < ROUNDS
                     ? FIRST_PAUSE_MILLIS << (roundsSinceLoad - 1)
                     : LAST_PAUSE_MILLIS);
+        noteProgress(now);
       }
     } catch (UnreadableException _) {
       round = null; // Its version is gone, or the copy is. The same eighth comes again.
@@ -145,11 +151,29 @@ final class ProbeRounds {
 
   private void beginRounds(long now) {
     round = null;
-    roundAt = seenVersion == NO_VERSION ? roundAt : now + AFTER_LOAD_MILLIS;
-    roundsSinceLoad = 0;
+    roundAt = now + AFTER_LOAD_MILLIS;
+    if (roundsSinceLoad > 0) {
+      roundsSinceLoad = 0;
+      noteProgress(now);
+    }
+  }
+
+  /** A peer that has gone back to a backup begins again. */
+  private void resume(long now) {
+    if (hints.progressOf(peer) instanceof ProbeProgress saved && saved.version() <= seenVersion) {
+      roundsSinceLoad = saved.roundsSinceLoad();
+      eighth = saved.eighth();
+      long left = Math.min(saved.nextAt() - hints.wallMillis(), LAST_PAUSE_MILLIS);
+      roundAt = Math.max(roundAt, now + left);
+    }
+  }
+
+  private void noteProgress(long now) {
+    long nextAt = hints.wallMillis() + roundAt - now;
+    hints.keep(new ProbeProgress(peer, seenVersion, roundsSinceLoad, eighth, nextAt));
   }
 
   private int eighthOf(Value key) {
-    return Math.floorMod(HashCommon.mix(seed + KeyHashes.ofValue(key)) >> Integer.SIZE, ROUNDS);
+    return Math.floorMod(HashCommon.mix((long) KeyHashes.ofValue(key)) >> Integer.SIZE, ROUNDS);
   }
 }

@@ -33,6 +33,9 @@ import org.peerlog.datalog.value.Value;
 final class Prober {
   private static final int SLICE_FUEL = 1024;
 
+  /** Most keys are cold, and fuel does not count the wait for the disk. */
+  private static final long SLICE_MILLIS = 2;
+
   /** What a probe's step costs, besides its evaluation. Passing a key of a round costs one. */
   private static final int STEP_FUEL = 8;
 
@@ -124,7 +127,10 @@ final class Prober {
     long began = context.workMillis();
     try {
       fuel = SLICE_FUEL;
-      while (fuel > 0 && mapper.mayBeginAt() <= now && takeStep()) {
+      while (fuel > 0
+          && context.workMillis() - began < SLICE_MILLIS
+          && mapper.mayBeginAt() <= now
+          && takeStep()) {
         fuel -= 1 + reader.takeFuel();
       }
     } finally {
@@ -143,7 +149,7 @@ final class Prober {
         ProbeRounds own =
             before.get(peer.id()) instanceof ProbeRounds known
                 ? known
-                : new ProbeRounds(context.randomLong(), now);
+                : new ProbeRounds(peer.id(), hints, now);
         rounds.put(peer.id(), own);
         if (context.latest(peer) instanceof Snapshot latest
             && tableOf(latest) instanceof Index table) {
