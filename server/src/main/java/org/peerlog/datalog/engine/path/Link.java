@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.value.ByteReader;
@@ -71,6 +72,10 @@ public record Link(
    */
   boolean hasChanged(int called, int calls) {
     return calls - called > otherCalls && (called < successors.size() || !isWhole());
+  }
+
+  boolean hasChanged(Set<Call> calls) {
+    return hasChanged((int) calls.stream().filter(successors::containsKey).count(), calls.size());
   }
 
   /**
