@@ -5,6 +5,7 @@ import static org.peerlog.simulation.Scheduler.MICROSECOND;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.api.ProbeStarts;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.simulation.workload.Dice;
 
@@ -49,8 +50,13 @@ record Tuning(
     long bytes = dice.chance(0.1) ? dice.magnitude(1_000, 50_000) : 1 << 24;
     Set<String> optedOut = dice.chance(0.1) ? Set.of(dice.pick(peers)) : Set.of();
     var settings =
-        new PathSettings(bytes, dice.pick(1, 2, 2, 3, 4, 6), PathSettings.LEAST_LIFETIME, optedOut);
+        new PathSettings(
+            bytes, dice.pick(1, 2, 2, 3, 4, 6), PathSettings.LEAST_LIFETIME, optedOut, null, false);
     return new Tuning(limits, memoryBytes, pageRows, turnNanos, settings);
+  }
+
+  Tuning withProbes(ProbeStarts starts) {
+    return new Tuning(limits, memoryBytes, pageRows, turnNanos, paths.withProbes(starts, true));
   }
 
   boolean isShortOfMemory() {

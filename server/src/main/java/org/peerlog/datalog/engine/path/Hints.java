@@ -2,11 +2,14 @@ package org.peerlog.datalog.engine.path;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Row;
 
 /**
@@ -27,6 +31,8 @@ public final class Hints {
 
   /** What is counted for the metrics. */
   public enum Event {
+    PROBES("Subgoals that probes have read to find loops"),
+    DROPPED("Probes that were dropped, since too many were waiting"),
     VISITS("Subgoals that were read to learn chains"),
     MAPPINGS("Subgoals from which the learning of a chain began"),
     FRAMES("Frames that were sent to learn chains"),
@@ -48,6 +54,8 @@ public final class Hints {
 
   /** The least recently used comes first. */
   private final SequencedMap<SubgoalId, byte[]> byName = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Integer, ProbeProgress> probed = new TreeMap<>();
 
   @SuppressWarnings("ThreadLocalUsage") // The nodes of a simulation share a thread, and no state.
   private final ThreadLocal<Tickets> tickets = ThreadLocal.withInitial(Tickets::new);
@@ -86,12 +94,16 @@ public final class Hints {
 
   /**
    * A node that is half full keeps no more paths. Without its path a link costs a query one more
-   * hop, but without the link every path through it would stop short.
+   * hop, but without the link every path through it would stop short. A link that forks gives way
+   * sooner, so that one dense graph can't take the room of all the loops.
    */
   public synchronized void keep(Link link) {
     forget(byName.get(link.name()));
     forget(bySubgoal.get(link.subgoal().fingerprint(0)));
-    Link kept = hasRoom() ? link : link.withPath(Row.EMPTY);
+    Link kept =
+        hasRoom() && (link.successors().size() <= 1 || bytes < settings.memoryBytes() / 4)
+            ? link
+            : link.withPath(Row.EMPTY);
     byte[] encoded = kept.writeTo(new ByteWriter(256)).toArray();
     byName.put(link.name(), encoded);
     bySubgoal.put(link.subgoal().fingerprint(0), encoded);
@@ -126,14 +138,19 @@ public final class Hints {
 
   /**
    * In small pieces, since a hub's links take tens of megabytes. Queries are held up only while the
-   * links are listed.
+   * links are listed. The progress of probes comes last, after an empty link each, where release
+   * 0.3.0 stops reading.
    */
   public Stream<byte[]> encode() {
     List<byte[]> links;
+    var progress = new ByteWriter(64);
     synchronized (this) {
       links = List.copyOf(byName.values());
+      probed.values().forEach(each -> each.writeTo(progress.putBytes(new byte[0])));
     }
-    return links.stream().map(link -> new ByteWriter(16 + link.length).putBytes(link).toArray());
+    return Stream.concat(
+        links.stream().map(link -> new ByteWriter(16 + link.length).putBytes(link).toArray()),
+        Stream.of(progress.toArray()));
   }
 
   /**
@@ -142,8 +159,26 @@ public final class Hints {
   public synchronized void load(byte[] encoded) {
     var in = new ByteReader(encoded);
     while (in.remaining() > 0) {
-      keep(decode(in.getBytes()));
+      byte[] link = in.getBytes();
+      if (link.length > 0) {
+        keep(decode(link));
+      } else {
+        keep(ProbeProgress.readFrom(in));
+      }
     }
+  }
+
+  synchronized void keep(ProbeProgress progress) {
+    probed.put(progress.peer(), progress);
+    changes++;
+  }
+
+  synchronized @Nullable ProbeProgress progressOf(int peer) {
+    return probed.get(peer);
+  }
+
+  long wallMillis() {
+    return wallMillis.getAsLong();
   }
 
   synchronized boolean hasRoom() {
@@ -201,6 +236,26 @@ public final class Hints {
 
   boolean hasExpired(Link link) {
     return ((long) period() - link.mappedIn()) * PERIOD_MILLIS > settings.lifetime().toMillis();
+  }
+
+  /**
+   * Whether half its path's life is over. One that seems to lack something is due much sooner, but
+   * twice as late each time.
+   */
+  boolean needsRenewal(Link link) {
+    long age = (long) period() - link.mappedIn();
+    return link.hasPath()
+        && (2 * age * PERIOD_MILLIS > settings.lifetime().toMillis()
+            || (!link.isWhole() && 2 * age >= 1L << link.backoff()));
+  }
+
+  /** It may miss what is kept meanwhile. */
+  Iterator<Link> iterator() {
+    return bySubgoal.values().stream().map(Hints::decode).iterator();
+  }
+
+  Date today() {
+    return requireNonNull(Date.ofEpochDay(Duration.ofMillis(wallMillis.getAsLong()).toDays()));
   }
 
   /** It is made afresh whenever it has become crowded, which also drops the forgotten links. */
