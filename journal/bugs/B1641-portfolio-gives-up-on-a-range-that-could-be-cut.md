@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P145
-- Tests: SlicedPortfolioTest
+- Tests: LargePortfolioTest
 
 ## How it showed
 
@@ -15,3 +15,5 @@ A range counted as indivisible if at most one of its products was known *before*
 ## Fix
 
 The names that a failed slice has itself brought count too.
+
+The ranges have since [been deleted](../paged-tables.md), and this fault's code and its test with them.

@@ -1,11 +1,8 @@
 # B1896: a portfolio in ranges walks a shared part for each
 
-- Status: open
+- Status: mended
 - Promises: P144
 - Tests: caveats/ranges_walk_a_shared_part_again.py
-- Kind: operations
-- Symptom: A portfolio that is too large to be asked at once walks a shared part again for each range of products. Its rows are right, but its suppliers do that work several times.
-- Workaround: Give the asked node a larger heap.
 
 ## How it showed
 
@@ -17,6 +14,10 @@ A reading of the manual's caveats found it at fae2f5a7. It needs plain use, at a
 
 [Each range](../sliced-portfolios.md) is a query of its own, and only its findings are kept.
 
-## Why it is open
+## Why it stayed open
 
-No fix was tried. To walk a part once, the origin must keep the judgement of every part that it has met, which is the memory that ranges are there to save (P145). It would have to keep them on disk.
+To walk a part once, the origin must keep the judgement of every part that it has met, which is the memory that ranges are there to save (P145). It would have to keep them on disk.
+
+## Fix
+
+A portfolio is one walk, whose tables [page to disk](../paged-tables.md). There are no ranges.

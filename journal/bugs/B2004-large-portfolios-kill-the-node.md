@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P53, P54, P90, P145
-- Tests: SlicedPortfolioTest
+- Tests: LargePortfolioTest
 
 ## How it showed
 
@@ -15,3 +15,5 @@ A peer had 1,000 products of 1,000 parts each, on heaps of 512 MiB. Eight client
 ## Fix
 
 It keeps only that query's id.
+
+The ranges have since [been deleted](../paged-tables.md), and this fault's code and its test with them.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P13, P15, P31
-- Tests: AnswerStreamTest, SlicedPortfolioTest, SimulationTest
+- Tests: AnswerStreamTest, SimulationTest
 
 ## How it showed
 

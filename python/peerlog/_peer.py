@@ -56,6 +56,10 @@ class Peer:
         """One row for each finding in any product, accepted or not."""
         return self.form("portfolio", **options)
 
+    def products(self, **options: Unpack[AskOptions]) -> Answer:
+        """One row for each product, with its own result. A silent member holds up only those that need it."""
+        return self.form("products", **options)
+
     def forms(self) -> dict[str, list[str]]:
         """The parameters of each form, by its name."""
         return {

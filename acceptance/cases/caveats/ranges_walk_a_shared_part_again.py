@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Each of 1,000 products has 100 parts of its own, and one assembly of 5,000 parts that all share. The node has 32 MiB for
-requests, and so asks in ranges. The control has the default."""
+requests, too little to hold them all. The control has the default."""
 
 import json
 

@@ -14,6 +14,8 @@ export class Answer {
   rows = [];
   /** The peers that the running query waits for, each as `{peer, reason}`. */
   waiting = [];
+  /** How many parts a long walk has read so far. */
+  parts = 0;
   /** @type {any} */
   verdict = null;
   /** @type {any} */
@@ -62,6 +64,7 @@ export class Answer {
       if (line.status) verdict = line;
       else if (line.columns) this.columns = line.columns;
       else if (line.waiting) this.waiting = line.waiting;
+      else if (line.progress) this.parts = line.progress.parts;
       else if (line.rows) for (const row of line.rows) this.rows.push(row);
     }
     if (!verdict) throw new Error("The stream ended without a verdict.");

@@ -112,12 +112,13 @@ export class VerdictBanner {
 
   /** Kept apart from the message, so that a screen reader is not told ten times a second. */
   showProgress() {
-    const { rows, askedAt, waiting } = this.answer;
+    const { rows, parts, askedAt, waiting } = this.answer;
     if (waiting !== this.#shownWaiting) {
       this.#shownWaiting = waiting;
       fill(this.#waits, waitingList(waiting));
     }
-    fill(this.#progress, `${count(rows.length, "row")} so far, ${duration(Date.now() - askedAt)}`);
+    const soFar = parts && !rows.length ? count(parts, "part") : count(rows.length, "row");
+    fill(this.#progress, `${soFar} so far, ${duration(Date.now() - askedAt)}`);
   }
 
   /**

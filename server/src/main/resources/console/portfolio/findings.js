@@ -1,5 +1,7 @@
 // The rows of the form `portfolio`: by product, and beside those of an earlier record.
 
+import { isFinding } from "../answer/flag.js";
+
 /**
  * `reasons` is empty or absent, and so is `supplier`, in an earlier release's record.
  * `productsHash` stands for the products where their list is not kept.
@@ -62,7 +64,7 @@ function hashOf(name) {
 export function recordedFindings({ columns, rows }) {
   const result = columns.indexOf("Result");
   const varies = columns.map((name) => name === "Products" || name === "Note");
-  const found = rows.filter((row) => row[result] === "finding");
+  const found = rows.filter((row) => isFinding(row[result]));
   return new Set(found.map((row) => JSON.stringify(row.filter((_, i) => !varies[i]).map(String)))).size;
 }
 
@@ -74,6 +76,7 @@ export function recordedFindings({ columns, rows }) {
  */
 export function settledFindings({ columns, rows }) {
   const names = columns ?? [];
+  if (names.includes("WaitingFor")) return rows.filter((row) => row[names.indexOf("Result")] === "fail").length;
   const [settled, status, kind] = ["Settled", "Status", "Kind"].map((name) => names.indexOf(name));
   const stands = (/** @type {unknown[]} */ row) =>
     settled >= 0 ? row[settled] === "yes" : row[kind] === "part" || row[status] === "contains the part";

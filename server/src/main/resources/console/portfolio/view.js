@@ -12,6 +12,7 @@ import { count, number, visible } from "../ui/text.js";
 import { changesPane } from "./changes.js";
 import { PRODUCT_COLUMNS, findingsOf, partKey, productRows } from "./findings.js";
 import { keepRecord } from "./last-record.js";
+import { RESULT_COLUMNS, describeResults, resultRows } from "./results.js";
 import { treePane } from "./tree.js";
 
 const MOST_SUGGESTIONS = 20;
@@ -29,6 +30,8 @@ export function portfolioView(client, status) {
   let ownParts = [];
   /** @type {Answer | undefined} */
   let latest;
+  /** @type {Answer | undefined} */
+  let asking;
 
   /**
    * @param {string} product
@@ -41,6 +44,7 @@ export function portfolioView(client, status) {
 
   async function ask() {
     latest?.cancel();
+    asking?.cancel();
     const answer = (latest = new Answer(client, { form: "portfolio", parameters: {}, sign: true }));
     /** @type {ReturnType<typeof changesPane> | undefined} */
     let changes = undefined;
@@ -70,10 +74,11 @@ export function portfolioView(client, status) {
     const isComplete = answer.state === "complete";
     const findings = findingsOf(answer);
     const products = productRows(listed, findings, isComplete);
-    const table = new Table("Products", PRODUCT_COLUMNS, products, {
+    const options = {
       flag: { column: "Result", equals: "failed" },
       open: (/** @type {[string]} */ [product]) => openTree(product, wanted),
-    });
+    };
+    const table = new Table("Products", PRODUCT_COLUMNS, products, options);
     /** @type {string | undefined} */
     let wanted;
     /** @param {import("./findings.js").Change} change */
@@ -93,6 +98,14 @@ export function portfolioView(client, status) {
     if (products.length && !tree.element.isConnected) openTree(products[0][0]);
     panes.append(changes.element);
     banner.show(summary(answer.verdict, products, isComplete, catalogue.state === "complete"));
+    if (isComplete) return;
+
+    const results = await (asking = new Answer(client, { as_of, epochs, today, form: "products", parameters: {} })).ended;
+    if (answer !== latest || !results.verdict) return;
+    const rows = resultRows(results, products);
+    if (!rows.length) return;
+    table.element.replaceWith(new Table("Products", RESULT_COLUMNS, rows, options).element);
+    banner.show({ finding: h("strong", {}, describeResults(rows)) });
   }
 
   return {
@@ -116,7 +129,7 @@ export function portfolioView(client, status) {
  * @returns {{finding?: HTMLElement, outcome?: string}}
  */
 function summary(verdict, products, isComplete, hasAllProducts) {
-  if (!isComplete) return { finding: h("strong", {}, "no product has a result") };
+  if (!isComplete) return { finding: h("strong", {}, "no product has a result yet") };
   const open = verdict.findings;
   const failed = products.filter(([, result]) => result === "failed").length;
   const among = !hasAllProducts

@@ -34,6 +34,9 @@ final class AnswerStream {
           drain(body);
           return Verdict.outcomeOf(line);
         }
+        if (line.has("progress")) {
+          listener.progress(line.at("/progress/parts").asLong());
+        }
         if (line.has("waiting")) {
           listener.waiting(
               line.get("waiting")

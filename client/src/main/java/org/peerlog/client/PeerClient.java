@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -119,7 +120,13 @@ public final class PeerClient {
 
   /** Like {@link #ask(Query)}, and passes on what {@link RowListener#waiting} would hear. */
   public Answer ask(Query query, Consumer<List<Wait>> onWaiting) throws IOException {
-    var collector = new Collector(onWaiting);
+    return ask(query, onWaiting, _ -> {});
+  }
+
+  /** Likewise, and passes on what {@link RowListener#progress} would hear. */
+  public Answer ask(Query query, Consumer<List<Wait>> onWaiting, LongConsumer onProgress)
+      throws IOException {
+    var collector = new Collector(onWaiting, onProgress);
     Outcome outcome = stream(query, collector);
     boolean hasVerdict = !(outcome instanceof Outcome.Failed);
     return new Answer(collector.columns, hasVerdict ? collector.rows : List.of(), outcome);
@@ -380,10 +387,17 @@ public final class PeerClient {
   private static final class Collector implements RowListener {
     final List<List<Object>> rows = new ArrayList<>();
     final Consumer<List<Wait>> onWaiting;
+    final LongConsumer onProgress;
     List<String> columns = List.of();
 
-    Collector(Consumer<List<Wait>> onWaiting) {
+    Collector(Consumer<List<Wait>> onWaiting, LongConsumer onProgress) {
       this.onWaiting = onWaiting;
+      this.onProgress = onProgress;
+    }
+
+    @Override
+    public void progress(long parts) {
+      onProgress.accept(parts);
     }
 
     @Override

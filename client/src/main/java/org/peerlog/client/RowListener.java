@@ -13,6 +13,9 @@ public interface RowListener {
   /** The peers that the query now waits for, in place of any earlier list. It may be empty. */
   default void waiting(List<Wait> peers) {}
 
+  /** So many parts of a form's long walk have been read. */
+  default void progress(long parts) {}
+
   /**
    * The node died after sending some rows. The other copy may answer at newer versions, so its rows
    * can't be added to those: forget them and return true to start over, or return false to end with

@@ -93,13 +93,15 @@ class ConsolePortfolioIT extends ConsoleFixture {
   }
 
   @Test
-  void anIncompletePortfolioPassesNoProductAndNamesStayText() throws IOException {
+  void anIncompletePortfolioHoldsUpOnlyTheProductsThatWaitAndNamesStayText() throws IOException {
     Object[] line = {"<img src=x>, \"B\"", "<b>PIN</b>", "nobody", 1};
     cluster.owner("acme").write(new Changes().add("bom", line));
     try {
       console.open(asAuditor());
       console.awaitVerdict("Incomplete");
-      assertThat(console.rows().getByText("no result")).hasCount(4);
+      assertThat(console.verdict()).containsText("of 4 products, 0 without a result");
+      assertThat(console.rows().filter(withText("nobody"))).hasCount(1);
+      assertThat(console.rows().filter(withText("nobody"))).containsText("failed");
       assertThat(console.find(".changes")).containsText("can't show what has changed");
       console.rows().getByText("<img src=x>, \"B\"").click();
       assertThat(console.find(".tree")).containsText("<b>PIN</b> nobody");
@@ -140,7 +142,7 @@ class ConsolePortfolioIT extends ConsoleFixture {
           try {
             console.open(asAuditor());
             console.awaitVerdict("Incomplete");
-            assertThat(console.rows().filter(withText("JIG"))).hasText("JIGno result00");
+            assertThat(console.rows().filter(withText("JIG"))).hasText("JIGno result00reclaim");
             console.rows().getByText("RIG").click();
             assertThat(branches().first()).hasText("RIG acme 1 finding inside");
             assertThat(console.find(".parts .notice")).containsText("at least 1 finding.");

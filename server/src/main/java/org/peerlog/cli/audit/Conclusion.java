@@ -7,10 +7,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.supply.form.Findings;
+import org.peerlog.supply.form.Result;
 
 /** What a record comes to. Only a complete audit with no findings is a pass. */
 record Conclusion(Kind kind, String sentence) {
-  private static final Set<String> AUDITS = Set.of("upstream", "portfolio");
+  private static final Set<String> AUDITS = Set.of("upstream", "portfolio", "products");
 
   enum Kind {
     PASSED,
@@ -74,7 +75,9 @@ record Conclusion(Kind kind, String sentence) {
   static List<List<Object>> rowsWith(AuditRecord record, String result) {
     int column = record.columns().indexOf("Result");
     return isJudged(record)
-        ? record.rows().stream().filter(row -> row.get(column).equals(result)).toList()
+        ? record.rows().stream()
+            .filter(row -> Result.countOf(row.get(column)).equals(result))
+            .toList()
         : List.of();
   }
 }

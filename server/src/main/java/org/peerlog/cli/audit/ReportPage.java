@@ -143,6 +143,7 @@ final class ReportPage {
 
   private String title() {
     return switch (String.valueOf(record.form())) {
+      case "products" -> "Result of each product of " + record.peer();
       case "upstream" ->
           "Audit of %s at %s".formatted(record.parameters().get("part"), record.peer());
       case "portfolio" -> "Audit of all products of " + record.peer();

@@ -100,13 +100,12 @@ public final class VerifyCommand implements Callable<Integer> {
     Query query = record.repetition().within(deadline);
     Answer answer =
         new Source("query", record.query())
-            .send(_ -> record.comparable(peer.ask(query, Verdicts::reportWaiting)));
+            .send(_ -> record.comparable(Verdicts.await(peer, query)));
     Finding finding = Finding.of(record, answer);
     if (finding.exitCode() == Exit.OK) {
       Query dated = record.repetitionAtItsDate().within(deadline);
       finding =
-          finding.checkDate(
-              record, record.comparable(peer.ask(dated, Verdicts::reportWaiting)), Instant.now());
+          finding.checkDate(record, record.comparable(Verdicts.await(peer, dated)), Instant.now());
     }
     Screen.say(
         finding.message()
@@ -137,8 +136,7 @@ public final class VerifyCommand implements Callable<Integer> {
     doubted.putAll(read);
     String cause = "";
     try {
-      Answer then =
-          peer.ask(record.probeOfItsDate(doubted).within(deadline), Verdicts::reportWaiting);
+      Answer then = Verdicts.await(peer, record.probeOfItsDate(doubted).within(deadline));
       Verdict verdict = Verdicts.require(then.outcome());
       // A later version of one peer may keep the query from reaching another, which stays in doubt.
       doubted
@@ -164,7 +162,7 @@ public final class VerifyCommand implements Callable<Integer> {
       PeerClient peer, Query query, AuditRecord record, String when) {
     String doubt = "the peers' latest versions can't be read in full now";
     try {
-      Answer now = record.comparable(peer.ask(query, Verdicts::reportWaiting));
+      Answer now = record.comparable(Verdicts.await(peer, query));
       if (now.outcome() instanceof Outcome.Complete) {
         if (Difference.between(record.rows(), now.rows()).isEmpty()) {
           return false;

@@ -19,6 +19,7 @@ import org.peerlog.cli.input.Declarations;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Progress;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.Check;
 import org.peerlog.client.Load;

@@ -25,6 +25,7 @@ record Digest(
     List<Change> changes,
     List<Hidden> outOfSight,
     List<Absence> outOfReach,
+    List<HeldUpProduct> heldUp,
     List<String> backInReach,
     Map<String, String> writtenAt) {
   enum Kind {

@@ -46,6 +46,10 @@ final class DigestText {
         digest.outOfReach().stream()
             .map(each -> "%s: %s, since %.10s".formatted(each.peer(), each.reason(), each.since()))
             .toList());
+    section(
+        lines,
+        "Products that are held up",
+        digest.heldUp().stream().map(HeldUpProduct::line).toList());
     section(lines, "No longer out of reach", digest.backInReach());
     for (Kind kind : Kind.values()) {
       section(lines, heading(kind), ofKind(digest, kind).stream().map(DigestText::line).toList());

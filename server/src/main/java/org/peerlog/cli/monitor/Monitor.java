@@ -22,6 +22,7 @@ import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
+import org.peerlog.client.RefusedException;
 import org.peerlog.client.Verdict;
 
 /** One run: it audits all products, makes a digest whatever happens, and sends those that wait. */
@@ -40,6 +41,7 @@ public final class Monitor {
   private @Nullable Verdict verdict;
   private @Nullable Failure failure;
   private String record = "";
+  private List<HeldUpProduct> heldUp = List.of();
 
   private Monitor(PeerClient peer, int withinDays, Duration deadline, StateFolder folder) {
     this.peer = peer;
@@ -61,6 +63,7 @@ public final class Monitor {
   private int run(Delivery delivery) throws IOException, InterruptedException {
     try {
       audit();
+      findHeldUp();
     } catch (IOException | Failure e) {
       failure = Failure.of(e);
       if (folder.nextNumber() == 1 && failure.exitCode() == Exit.BAD_INPUT) {
@@ -102,6 +105,17 @@ public final class Monitor {
         ask(Query.ofForm("portfolio-expiring").with("days", withinDays).repeating(reached));
     comparison.addExpiring(
         PortfolioRow.settledIn(ahead), Verdicts.require(ahead.outcome()).missing());
+  }
+
+  /** Only an incomplete portfolio leaves open which products have their whole result. */
+  private void findHeldUp() throws IOException, InterruptedException {
+    if (verdict instanceof Verdict reached && !reached.isComplete()) {
+      try {
+        heldUp = HeldUpProduct.in(ask(Query.ofForm("products").repeating(reached)));
+      } catch (RefusedException _) {
+        // An earlier release lacks that form. The digest still names who is out of reach.
+      }
+    }
   }
 
   /** Whether the part passes in the audit of the first product that had it. */
@@ -157,6 +171,7 @@ public final class Monitor {
         comparison.changes(),
         comparison.hidden(),
         after.outOfReach(),
+        heldUp,
         folder.reported().outOfReach().stream()
             .map(Absence::peer)
             .filter(each -> !absent.contains(each))

@@ -1,11 +1,15 @@
 package org.peerlog.cli.output;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.peerlog.client.Answer;
 import org.peerlog.client.Outcome;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
 import org.peerlog.client.Wait;
 
@@ -31,6 +35,19 @@ public final class Verdicts {
                   + " s");
       case Outcome.Failed(String reason) -> throw new Failure(Exit.FAILED, "no answer: " + reason);
     };
+  }
+
+  /** Asks, and meanwhile says how far a long walk has come, and for whom it waits. */
+  public static Answer await(PeerClient peer, Query query) throws IOException {
+    try (var progress = new Progress()) {
+      return peer.ask(
+          query,
+          peers -> {
+            progress.clear();
+            reportWaiting(peers);
+          },
+          parts -> progress.show(Screen.count(parts, "part") + " so far", 0, 0));
+    }
   }
 
   /** Says why no verdict has come yet. It goes to standard error, so a pipe gets only rows. */

@@ -90,7 +90,7 @@ public final class AuditCommand implements Callable<Integer> {
 
   private AuditResult ask(PeerClient peer, String subject, Query form) throws IOException {
     Query query = time.applyTo(record == null ? form : form.signed());
-    Answer answer = peer.ask(query, Verdicts::reportWaiting);
+    Answer answer = Verdicts.await(peer, query);
     AuditResult result = AuditResult.of(subject, answer);
     if (record != null) {
       AuditRecord.of(peer.peer(), query, answer).write(record);

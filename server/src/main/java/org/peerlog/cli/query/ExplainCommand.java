@@ -51,8 +51,7 @@ public final class ExplainCommand implements Callable<Integer> {
   }
 
   static int printWork(PeerClient peer, Query query) throws IOException {
-    Verdict verdict =
-        Verdicts.require(peer.ask(query.profiled(), Verdicts::reportWaiting).outcome());
+    Verdict verdict = Verdicts.require(Verdicts.await(peer, query.profiled()).outcome());
     var work = new ArrayList<Work>();
     verdict
         .json()

@@ -18,6 +18,7 @@ import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
 import org.peerlog.supply.form.Findings;
+import org.peerlog.supply.form.Result;
 
 /** One of a node's forms, with a value for each of its parameters. The node works out its rows. */
 record Form(JsonNode saved, Map<String, String> values) {
@@ -107,7 +108,10 @@ record Form(JsonNode saved, Map<String, String> values) {
     return RecordCounts.count(
         columns,
         answer.rows().stream()
-            .filter(row -> row.get(columns.indexOf(AuditResult.RESULT_COLUMN)).equals("finding"))
+            .filter(
+                row ->
+                    Result.countOf(row.get(columns.indexOf(AuditResult.RESULT_COLUMN)))
+                        .equals("finding"))
             .filter(row -> Findings.isSettled(columns, row))
             .toList());
   }

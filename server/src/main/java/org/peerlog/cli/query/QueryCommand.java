@@ -66,7 +66,7 @@ public final class QueryCommand implements Callable<Integer> {
     Source source = options.source(peer);
     Query plain = options.query(source.text());
     Query query = record == null ? plain : plain.signed();
-    Answer answer = source.send(_ -> peer.ask(query, Verdicts::reportWaiting));
+    Answer answer = source.send(_ -> Verdicts.await(peer, query));
     Verdict verdict = Verdicts.require(answer.outcome());
     if (record != null) {
       AuditRecord.of(peer.peer(), query, answer).write(record);

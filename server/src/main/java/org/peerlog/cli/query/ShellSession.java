@@ -97,7 +97,7 @@ final class ShellSession {
     last = null;
     var source = new Source("query", text);
     Query query = Query.of(text).within(deadline).on(today).signed();
-    Answer answer = source.send(_ -> peer.ask(query, Verdicts::reportWaiting));
+    Answer answer = source.send(_ -> Verdicts.await(peer, query));
     Verdict verdict = Verdicts.require(answer.outcome());
     last = new Asked(source, query, answer);
     learn(RELATION, text);

@@ -61,9 +61,9 @@ public final class WhyCommand implements Callable<Integer> {
       Query lines = Query.ofForm(query.form() + ".query").with(query.parameters());
       lines =
           lines.within(query.deadline()).asOf(query.versions(), query.epochs()).on(query.today());
-      return prove(peer, lines, peer.ask(lines, Verdicts::reportWaiting), wanted);
+      return prove(peer, lines, Verdicts.await(peer, lines), wanted);
     }
-    return prove(peer, query, source.send(_ -> peer.ask(query, Verdicts::reportWaiting)), wanted);
+    return prove(peer, query, source.send(_ -> Verdicts.await(peer, query)), wanted);
   }
 
   /** Prints a proof for the first few rows that match. */

@@ -140,8 +140,8 @@ public final class Settings {
               "request.spill",
               "0",
               1 << 20,
-              "Disk for the answers that are too large for memory, all together. 0: four times"
-                  + " request.memory."));
+              "Disk for the answers and walks that are too large for memory, all together. 0: four"
+                  + " times request.memory."));
 
   public static final Setting<Long> QUERY_CACHE =
       add(

@@ -58,6 +58,9 @@ public interface Findings extends Summary {
 
   /** Whether a row of an incomplete answer stands, whatever the missing peers would say. */
   static boolean isSettled(List<String> columns, List<?> row) {
+    if (columns.contains(WAITING_FOR)) {
+      return !row.get(columns.indexOf(Result.COLUMN)).equals("unknown");
+    }
     return columns.contains(SETTLED)
         ? row.get(columns.indexOf(SETTLED)).equals("yes")
         : columns.contains(COVERS) && WhereUsed.isCertain(row);

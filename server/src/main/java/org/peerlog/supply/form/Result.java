@@ -16,6 +16,13 @@ public enum Result {
 
   private final Text text = Value.of(name().toLowerCase(Locale.ROOT));
 
+  /**
+   * What a cell of that column counts as. A product's {@code fail} or {@code unknown} is a finding.
+   */
+  public static String countOf(Object cell) {
+    return cell.equals("fail") || cell.equals("unknown") ? "finding" : cell.toString();
+  }
+
   static Result of(Value text) {
     return text.equals(PASS.text) ? PASS : text.equals(ACCEPTED.text) ? ACCEPTED : FINDING;
   }

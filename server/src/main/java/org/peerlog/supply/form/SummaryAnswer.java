@@ -36,6 +36,11 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private static final int USUAL_KEY_BYTES = 24;
   private static final int STEPS_PER_CHECK = 50_000;
 
+  /** A walk of so many parts takes a second or more, and then reports its progress. */
+  private static final int LONG_WALK_PARTS = 100_000;
+
+  private static final int PARTS_PER_REPORT = 20_000;
+
   /** Summing up more than this takes longer than some milliseconds. */
   private static final int SMALL_BYTES = 256 << 10;
 
@@ -46,6 +51,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private volatile Queries.@Nullable Client client;
   private Summary summary;
   private long takenBytes;
+  private long parts;
   private long uncheckedSteps;
   private volatile boolean isDropped;
   private volatile boolean isTooLargeAlone;
@@ -116,6 +122,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
       return false;
     }
     summary = newSummary.get();
+    parts = 0;
     return true;
   }
 
@@ -155,6 +162,11 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
       try {
         takenBytes += USUAL_KEY_BYTES + rest.length();
         inner.add(key, rest, calls);
+        if (rest.leadingSmallNumber() == Dossiers.SUMMARY
+            && ++parts % PARTS_PER_REPORT == 0
+            && parts >= LONG_WALK_PARTS) {
+          client().progress(parts);
+        }
       } catch (MemoryLimitException e) {
         drop(e);
         throw e;

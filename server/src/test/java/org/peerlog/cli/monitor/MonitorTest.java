@@ -178,10 +178,30 @@ class MonitorTest {
         .contains(
             "INCOMPLETE, 1 new\n",
             "pump: unknown_relation",
+            "Products that are held up:\n  jet has no result, and waits for pump\n\n",
             "wheel from wheel: expired on 2020-01-02; in cart, \"B\"",
             "Last known: 2 findings");
     certify("pump", "2020-01-01");
     assertThat(monitor().expect(0).out()).contains("no change", "No longer out of reach:\n  pump");
+  }
+
+  @Test
+  void theCommandLineAndItsRecordsCountTheProductsThatDoNotPass() throws IOException {
+    Path record = folder.resolve("products.json");
+    Object[] ask = {"query", "--form", "products", "--format", "csv", "--record", record};
+    assertThat(cluster.run("acme", ask).expect(0).out()).contains("jet,pass,0,");
+    assertThat(cluster.run("acme", "verify", "--offline", record).expect(0).toString())
+        .contains("Passed");
+    certify("wheel", "2020-01-02");
+    Files.delete(record);
+    assertThat(cluster.run("acme", ask).expect(6).err()).contains("1 row not passed");
+    assertThat(cluster.run("acme", "verify", "--offline", record).toString())
+        .contains("NOT PASSED: it has 1 finding");
+    breakRulesOf("pump");
+    Result partial =
+        cluster.run("acme", "query", "--form", "products", "--format", "csv").expect(3);
+    assertThat(partial.out()).contains("jet,unknown,0,pump", ",fail,1,");
+    assertThat(partial.err()).contains("at least 1 row not passed");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -21,6 +22,8 @@ import org.peerlog.client.StandardRules;
 
 @Tag("long")
 class LargePortfolioTest {
+  private static final Duration LONG = Duration.ofMinutes(5);
+
   @Test
   void aPortfolioThatOutgrowsTheMemoryIsCompleteAtOneVersionOfEachPeer(@TempDir Path folder)
       throws Exception {
@@ -35,7 +38,7 @@ class LargePortfolioTest {
         String kit = product + "-kit";
         certified(jets, product).add("bom", product, kit, "kits", 1);
         Changes parts = certified(new Changes(), kit).add("bom", kit, "pin", "kits", 1);
-        for (int n = 0; n < 500; n++) {
+        for (int n = 0; n < 700; n++) {
           certified(parts, kit + n).add("raw", kit + n).add("bom", kit, kit + n, "kits", 1);
         }
         cluster.owner("kits").write(parts);
@@ -44,8 +47,10 @@ class LargePortfolioTest {
       long first =
           cluster.owner("kits").write(pinExpiredOn(0).add("part", "pin").add("raw", "pin"));
 
-      Query query = Query.ofForm("portfolio").within(Duration.ofMinutes(5));
-      Future<Answer> asked = auditor.submit(() -> cluster.owner("acme").ask(query));
+      Query query = Query.ofForm("portfolio").within(LONG);
+      List<Long> progress = new CopyOnWriteArrayList<>();
+      Future<Answer> asked =
+          auditor.submit(() -> cluster.owner("acme").ask(query, _ -> {}, progress::add));
       for (int day = 1; !asked.isDone(); day++) {
         cluster.owner("kits").write(pinExpiredOn(day));
         Thread.sleep(50);
@@ -57,6 +62,19 @@ class LargePortfolioTest {
           .containsExactly(
               List.of(
                   "pin", "expired on " + LocalDate.ofEpochDay(day), String.join(", ", products)));
+      assertThat(progress).isNotEmpty().isSorted().allMatch(parts -> parts <= 140_401);
+
+      var results = cluster.owner("acme").ask(Query.ofForm("products").within(LONG));
+      assertThat(results.rows())
+          .isEqualTo(products.stream().map(name -> List.of(name, "fail", 1L, "")).toList());
+      var recall =
+          Query.ofForm("where-used")
+              .with("part", "jet-207-kit7")
+              .with("maker", "kits")
+              .within(LONG);
+      assertThat(cluster.owner("acme").ask(recall).rows())
+          .extracting(List::getFirst)
+          .containsExactly("jet-207-kit7", "jet-207");
     }
   }
 

@@ -33,6 +33,9 @@ public interface Queries {
   interface Client extends AnswerListener {
     void confirmed();
 
+    /** An answer whose rows all come at its end has taken in so many subgoals. */
+    default void progress(long subgoals) {}
+
     /** False once it may have had a part of the answer. */
     default boolean mayBeRefused() {
       return true;

@@ -209,6 +209,19 @@ public final class AnswerLines {
     }
   }
 
+  public void progress(long parts) {
+    try {
+      endRows();
+      json.writeStartObject();
+      json.writeObjectFieldStart("progress");
+      json.writeNumberField("parts", parts);
+      json.writeEndObject();
+      endLine();
+    } catch (IOException e) {
+      throw impossible(e);
+    }
+  }
+
   /** Makes the verdict say when each peer's version was written, as a form's does. */
   public void showTimes() {
     showsTimes = true;

@@ -29,6 +29,14 @@ interface AnswerFormat {
 
   default void found(RowBlock rows) {}
 
+  /** Any thread may call. */
+  default boolean showsProgress() {
+    return false;
+  }
+
+  /** Begins the next part with a line that says how many parts a long walk has read. */
+  default void progress(long parts) {}
+
   /** Sets the headers, before the first part. */
   void begin(HttpServerResponse response, boolean isOnlyPart);
 

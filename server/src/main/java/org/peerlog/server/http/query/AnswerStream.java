@@ -90,11 +90,12 @@ final class AnswerStream implements Queries.Client {
   private Wake wake = Wake.NOT_PLANNED;
   private boolean isLoading;
   private @Nullable List<Wait> waiting;
+  private long unsentProgress;
   private @Nullable Verdict verdict;
   private Supplier<Verdict> soFar = () -> Verdict.EMPTY;
   private List<Wait> awaited = List.of();
 
-  /** Whether there has been a row, or word of a peer that is awaited. */
+  /** Whether there has been a row, progress, or word of a peer that is awaited. */
   private volatile boolean hasHadNews;
 
   // Confined to the event loop.
@@ -245,6 +246,15 @@ final class AnswerStream implements Queries.Client {
   }
 
   @Override
+  public synchronized void progress(long parts) {
+    if (format.showsProgress()) {
+      unsentProgress = parts;
+      hasHadNews = true;
+      sendSoon();
+    }
+  }
+
+  @Override
   public void verdict(Verdict reached) {
     MemoryLimitException lack = null;
     if (reached.missing().size() > OwnVerdicts.FEW_MISSING) {
@@ -330,6 +340,7 @@ final class AnswerStream implements Queries.Client {
   private boolean sendPart() {
     RowBlock rows;
     List<Wait> peers;
+    long progress;
     Verdict last;
     boolean hasMore;
     synchronized (this) {
@@ -351,6 +362,8 @@ final class AnswerStream implements Queries.Client {
       peers = hasMore ? null : waiting;
       waiting = hasMore ? waiting : null;
       last = hasMore ? null : verdict;
+      progress = unsentProgress;
+      unsentProgress = 0;
     }
     if (right.refusalOfToken() instanceof Refusal why) {
       interrupted(why);
@@ -359,6 +372,9 @@ final class AnswerStream implements Queries.Client {
     if (rows.count() > 0 && right.withdrawnRelation() instanceof String relation) {
       abandon(Missing.Reason.DENIED, "its export of " + relation + " was narrowed meanwhile");
       return false;
+    }
+    if (progress > 0) {
+      format.progress(progress);
     }
     write(rows, peers, last);
     return hasMore;

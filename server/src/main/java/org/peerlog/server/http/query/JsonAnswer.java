@@ -61,6 +61,16 @@ final class JsonAnswer implements AnswerFormat {
   }
 
   @Override
+  public boolean showsProgress() {
+    return !isDocument;
+  }
+
+  @Override
+  public void progress(long parts) {
+    lines.progress(parts);
+  }
+
+  @Override
   public void begin(HttpServerResponse response, boolean isOnlyPart) {
     response.putHeader(HttpHeaders.CONTENT_TYPE, contentType()).setChunked(!isOnlyPart);
   }

@@ -1,11 +1,12 @@
-package org.peerlog.cli.feed;
+package org.peerlog.cli.output;
 
 import java.time.Duration;
 import java.util.Locale;
-import org.peerlog.cli.output.Screen;
 
-/** Says how far a long load has come: in one line on a terminal, and now and then in a log. */
-final class Progress implements AutoCloseable {
+/**
+ * Says how far a long load or walk has come: in one line on a terminal, and now and then in a log.
+ */
+public final class Progress implements AutoCloseable {
   private static final String CLEAR_LINE = "\r\u001b[K";
 
   private final long gapNanos = Duration.ofSeconds(Screen.errIsTerminal() ? 1 : 10).toNanos();
@@ -15,7 +16,7 @@ final class Progress implements AutoCloseable {
   /**
    * @param total 0 if it is not known
    */
-  synchronized void show(String phase, long done, long total) {
+  public synchronized void show(String phase, long done, long total) {
     if (System.nanoTime() - shownAtNanos < gapNanos) {
       return;
     }
@@ -36,10 +37,15 @@ final class Progress implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
+    clear();
+  }
+
+  synchronized void clear() {
     if (isOnScreen) {
       Screen.ERR.print(CLEAR_LINE);
       Screen.ERR.flush();
+      isOnScreen = false;
     }
   }
 }
