@@ -5,7 +5,7 @@ import org.peerlog.client.Answer;
 import org.peerlog.supply.form.Findings;
 
 /**
- * A product that needs a member that is out of reach, as the form {@code products} says.
+ * A product that needs a member that is out of reach, as its row of results says.
  *
  * @param result {@code fail} if it has a finding that stands, and otherwise {@code unknown}
  * @param waitingFor the members' names, with commas between

@@ -48,6 +48,12 @@ public final class AuditCommand implements Callable<Integer> {
   boolean all;
 
   @Option(
+      names = "--by-product",
+      order = 0,
+      description = "With --all: list each product with its own result, and whom it waits for.")
+  boolean byProduct;
+
+  @Option(
       names = "--format",
       paramLabel = "FORMAT",
       order = 1,
@@ -67,6 +73,9 @@ public final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<String> products = parts.stream().distinct().toList();
+    if (byProduct && !all) {
+      throw Failure.badInput("--by-product goes with --all");
+    }
     if (all != products.isEmpty()) {
       throw Failure.badInput("give the parts to audit, or --all, but not both");
     }
@@ -78,7 +87,11 @@ public final class AuditCommand implements Callable<Integer> {
     time.checkMembers(peer);
     var audits = new ArrayList<AuditResult>();
     if (all) {
-      audits.add(ask(peer, "All products of " + peer.peer(), Query.ofForm("portfolio")));
+      audits.add(
+          ask(
+              peer,
+              "All products of " + peer.peer(),
+              Query.ofForm(byProduct ? "products" : "portfolio")));
     }
     for (String product : products) {
       audits.add(ask(peer, product, Query.ofForm("upstream").with("part", product)));

@@ -188,13 +188,13 @@ class MonitorTest {
   @Test
   void theCommandLineAndItsRecordsCountTheProductsThatDoNotPass() throws IOException {
     Path record = folder.resolve("products.json");
-    Object[] ask = {"query", "--form", "products", "--format", "csv", "--record", record};
+    Object[] ask = {"audit", "--all", "--by-product", "--format", "csv", "--record", record};
     assertThat(cluster.run("acme", ask).expect(0).out()).contains("jet,pass,0,");
     assertThat(cluster.run("acme", "verify", "--offline", record).expect(0).toString())
         .contains("Passed");
     certify("wheel", "2020-01-02");
     Files.delete(record);
-    assertThat(cluster.run("acme", ask).expect(6).err()).contains("1 row not passed");
+    assertThat(cluster.run("acme", ask).expect(6).err()).contains("FAILED. FINDINGS: 1 row");
     assertThat(cluster.run("acme", "verify", "--offline", record).toString())
         .contains("NOT PASSED: it has 1 finding");
     breakRulesOf("pump");
