@@ -95,6 +95,21 @@ public interface Snapshot {
     return false;
   }
 
+  /** True only if the index's relation has facts. It may be false although it has some. */
+  default boolean hasFacts(Index index) {
+    return false;
+  }
+
+  /**
+   * False only if no leading value of the index has that character. The first call after a start
+   * may read them all.
+   *
+   * @param pause is run now and then meanwhile, and may throw
+   */
+  default boolean mayHaveInLead(Index index, char mark, Runnable pause) {
+    return true;
+  }
+
   /**
    * Starts to draw what a lookup of this leading value needs towards the processor. The result
    * means nothing, but must be kept, or the compiler would drop the loads.

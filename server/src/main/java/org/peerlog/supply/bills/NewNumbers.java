@@ -14,6 +14,7 @@ import org.peerlog.client.Check;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.supply.bills.Import.Part;
 import org.peerlog.supply.bills.Import.Product;
+import org.peerlog.supply.feed.NearPrefixes;
 import org.peerlog.supply.feed.Spelling;
 
 /**
@@ -82,11 +83,11 @@ final class NewNumbers {
         bought);
   }
 
-  /** It takes one pass over the peer's bills and parts, and none if no number is new. */
   private void compareWithKnownNames() {
     for (Product product : request.products()) {
       if (!stored.hasBill(product.id()) && !given.isListed(product.id())) {
         revisions.add(product.id(), product.name());
+        revisions.prefixes.addSlips(product.name());
         for (String key : Spelling.keys(product.name())) {
           Fuel.spend(2, NewBills.SET_BYTES + 2L * key.length());
           products.computeIfAbsent(key, _ -> new ArrayList<>()).add(product);
@@ -97,14 +98,16 @@ final class NewNumbers {
         .filter(id -> assumed.contains(id) || isNew(id))
         .forEach(id -> revisions.add(id, id));
     if (!revisions.isEmpty()) {
-      stored
-          .rows(request.tables().links())
-          .map(stored::line)
-          .forEach(line -> compareWith(line, remarks::quote));
-      stored.rows(request.tables().parts()).forEach(row -> compareWithListed(row[0].toString()));
+      String links = request.tables().links();
+      NearPrefixes near = revisions.prefixes;
+      stored.search(links, 0, near, assembly -> compareWithAssembly(assembly, remarks::quote));
+      if (!assumed.isEmpty()) {
+        stored.search(links, 1, near, this::compareWithUsesOf);
+      }
+      stored.search(request.tables().parts(), 0, near, this::compareWithListed);
       if (request.products().size() > 1) {
         // As if the other documents had come first.
-        given.lines().forEach(line -> compareWith(line, UnaryOperator.identity()));
+        given.lines().forEach(this::compareWithGiven);
       }
     }
   }
@@ -115,11 +118,21 @@ final class NewNumbers {
         && (given.own().contains(id) || stored.usesOf(id).findAny().isEmpty());
   }
 
-  private void compareWith(Line line, UnaryOperator<String> quote) {
+  private void compareWithGiven(Line line) {
     if (!line.assembly().equals(lastAssembly)) {
       lastAssembly = line.assembly();
-      compareWithAssembly(lastAssembly, quote);
+      compareWithAssembly(lastAssembly, UnaryOperator.identity());
     }
+    compareWithPurchase(line, UnaryOperator.identity());
+  }
+
+  private void compareWithUsesOf(String part) {
+    if (revisions.ofOnePart(part).anyMatch(assumed::contains)) {
+      stored.usesOf(part).forEach(line -> compareWithPurchase(line, remarks::quote));
+    }
+  }
+
+  private void compareWithPurchase(Line line, UnaryOperator<String> quote) {
     if (!assumed.isEmpty() && !given.isOwn(line)) {
       revisions
           .ofOnePart(line.part())

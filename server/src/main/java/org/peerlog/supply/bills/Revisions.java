@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.supply.feed.NearPrefixes;
 import org.peerlog.supply.feed.Spelling;
 
 /**
@@ -18,6 +19,8 @@ import org.peerlog.supply.feed.Spelling;
  */
 final class Revisions {
   private record Entry(String id, String stem, boolean isWhole, boolean isSure) {}
+
+  static final char END_OF_GROUP = '/';
 
   private static final int ENTRY_BYTES = 200;
   private static final int LONGEST_SUFFIX = 100;
@@ -44,8 +47,16 @@ final class Revisions {
   /** By the skeleton of a stem. */
   private final Map<String, List<Entry>> entries = new HashMap<>();
 
+  /** Passes every name with no group that can match. */
+  final NearPrefixes prefixes = new NearPrefixes();
+
   void add(String id, String name) {
     for (Entry entry : stems(id, name)) {
+      if (entry.isWhole) {
+        prefixes.addStem(entry.stem);
+      } else {
+        prefixes.addSpellings(entry.stem);
+      }
       String key = Spelling.skeleton(entry.stem);
       Fuel.spend(5, ENTRY_BYTES + 2L * (key.length() + entry.stem.length()));
       entries.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(entry);
@@ -93,7 +104,7 @@ final class Revisions {
       }
     }
     for (Entry entry : List.copyOf(stems)) {
-      String last = entry.stem.substring(entry.stem.lastIndexOf('/') + 1);
+      String last = entry.stem.substring(entry.stem.lastIndexOf(END_OF_GROUP) + 1);
       if (!last.equals(entry.stem) && last.length() > 2) {
         stems.add(new Entry(id, last, false, entry.isSure && Character.isLetter(last.charAt(0))));
       }

@@ -19,6 +19,8 @@ import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Numeric;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.load.PrefixSearch;
+import org.peerlog.supply.feed.NearPrefixes;
 
 /**
  * A peer's facts at one version. Rows are read a page at a time and are not kept, and each one
@@ -54,7 +56,7 @@ public final class StoredFacts {
   }
 
   /** The lines that have a part of this number, from any supplier. */
-  Stream<Line> usesOf(String part) {
+  public Stream<Line> usesOf(String part) {
     return rowsWith(links, 1, part).map(this::line);
   }
 
@@ -63,7 +65,30 @@ public final class StoredFacts {
   }
 
   public boolean isEmpty(String relation) {
-    return rows(relation).findAny().isEmpty();
+    List<Index> indexes = indexesOf(relation);
+    return indexes.isEmpty()
+        || snapshot.isEmpty(indexes.getFirst())
+        || (!snapshot.hasFacts(indexes.getFirst()) && rows(relation).findAny().isEmpty());
+  }
+
+  /** Gives each name in a column that passes a test of prefixes, or that has a group before it. */
+  void search(String relation, int column, NearPrefixes near, Consumer<String> action) {
+    Runnable pause = () -> Fuel.spend(20, 0);
+    Consumer<Value> test =
+        value -> {
+          String name = value.toString();
+          if (name.indexOf(Revisions.END_OF_GROUP) >= 0 || near.mayBegin(name)) {
+            action.accept(name);
+          }
+        };
+    for (Index index : indexesOf(relation)) {
+      if (index.columns().getFirst() == column) {
+        boolean mustScan = snapshot.mayHaveInLead(index, Revisions.END_OF_GROUP, pause);
+        PrefixSearch.forEach(snapshot, index, mustScan ? _ -> true : near::mayBegin, pause, test);
+        return;
+      }
+    }
+    grouped(relation, column).keySet().forEach(name -> test.accept(Value.of(name)));
   }
 
   /** The rows that start with these values. A relation that is not stored has none. */
@@ -79,10 +104,7 @@ public final class StoredFacts {
         return read(index, Value.of(key));
       }
     }
-    return grouped
-        .computeIfAbsent(relation, _ -> group(relation, column))
-        .getOrDefault(key, List.of())
-        .stream()
+    return grouped(relation, column).getOrDefault(key, List.of()).stream()
         .peek(_ -> Fuel.spend(1, 0));
   }
 
@@ -112,6 +134,10 @@ public final class StoredFacts {
             && relation.arity() > 0
         ? declaration.indexes()
         : List.of();
+  }
+
+  private Map<String, List<Value[]>> grouped(String relation, int column) {
+    return grouped.computeIfAbsent(relation, _ -> group(relation, column));
   }
 
   private Map<String, List<Value[]>> group(String relation, int column) {

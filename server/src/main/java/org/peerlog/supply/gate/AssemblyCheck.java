@@ -53,9 +53,9 @@ final class AssemblyCheck implements GateCheck {
 
   /** Whether any audit of the peer's parts could pass. */
   private static boolean hasList(PeerState peer) {
-    return peer.all(PART).next()
+    return peer.hasRows(PART)
         || (certifiesUnlisted(peer)
-            && (peer.all(PRODUCT).next() || RevocationCheck.hasCertificates(peer)));
+            && (peer.hasRows(PRODUCT) || RevocationCheck.hasCertificates(peer)));
   }
 
   private static boolean certifiesUnlisted(PeerState peer) {
@@ -131,18 +131,16 @@ final class AssemblyCheck implements GateCheck {
 
     /** A new assembly need not be listed before its first day, unless its name looks misspelt. */
     private void addComingBills() {
-      var changed = new KeyGroups(write.addedComingLines());
-      RowSorter parts = write.staged.newSorter();
-      for (RowCursor lines = after.all(COMING_LINE); changed.hasNext() && lines.next(); ) {
-        if (!lines.row()[0].equals(lines.row()[1])) {
-          parts.add(new Value[] {lines.row()[1]}, null);
-        }
-      }
-      for (var coming = new KeyGroups(parts.sorted()); changed.hasNext(); ) {
-        boolean comesIntoUse = coming.has(changed.key());
+      KeyGroups coming = null;
+      for (var changed = new KeyGroups(write.addedComingLines()); changed.hasNext(); ) {
+        byte[] key = changed.key();
         StagedRow line = changed.takeFirst();
         Value assembly = line.row()[0];
-        if (comesIntoUse || after.isInUse(assembly)) {
+        if (after.isInUse(assembly)) {
+          continue;
+        }
+        coming = coming == null ? comingParts() : coming;
+        if (coming.has(key)) {
           continue;
         }
         if (after.has(PART, assembly) || isListedOtherwise(assembly)) {
@@ -151,6 +149,16 @@ final class AssemblyCheck implements GateCheck {
           unlisted.addIfNear(assembly, line.origin());
         }
       }
+    }
+
+    private KeyGroups comingParts() {
+      RowSorter parts = write.staged.newSorter();
+      for (RowCursor lines = after.all(COMING_LINE); lines.next(); ) {
+        if (!lines.row()[0].equals(lines.row()[1])) {
+          parts.add(new Value[] {lines.row()[1]}, null);
+        }
+      }
+      return new KeyGroups(parts.sorted());
     }
 
     private void addUnlisted(Value assembly, StagedRow line) {

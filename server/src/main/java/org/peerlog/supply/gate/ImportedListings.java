@@ -14,6 +14,7 @@ import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Comparison;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
+import org.peerlog.peer.store.load.StagedSnapshot;
 import org.peerlog.supply.bills.Provenance;
 import org.peerlog.supply.bills.Provenance.Entry;
 
@@ -28,6 +29,8 @@ import org.peerlog.supply.bills.Provenance.Entry;
  */
 final class ImportedListings {
   static final List<String> LISTS = List.of(PART, RAW, PRODUCT, OUTSIDE);
+
+  private static final int MOST_LOOKUPS = 1000;
 
   private final ImportedRows rows;
   private final LoadRequest request;
@@ -80,7 +83,7 @@ final class ImportedListings {
     RowSorter parts = upload.newSorter();
     String source = Provenance.FILES;
     boolean isRecorded = true;
-    for (RowCursor entries = upload.snapshotBefore().all(Provenance.RELATION); entries.next(); ) {
+    for (RowCursor entries = entriesThatMayUseRawParts(); entries.next(); ) {
       Entry entry = provenance.entry(entries.row());
       if (entry.isOfADocument() && entry.isOfALine()) {
         if (!entry.source().equals(source)) {
@@ -98,6 +101,27 @@ final class ImportedListings {
         provenance.set(numberAt(part), Provenance.RAW_BY_FILES, Provenance.FILES, true);
       }
     }
+  }
+
+  /** An entry of a line means nothing unless the line is stored. */
+  private RowCursor entriesThatMayUseRawParts() {
+    StagedSnapshot before = upload.snapshotBefore();
+    if (upload.counts(RAW).rows() > MOST_LOOKUPS) {
+      return before.all(Provenance.RELATION);
+    }
+    RowSorter lines = upload.newSorter();
+    for (RowCursor given = upload.given(RAW); given.next(); ) {
+      rows.stored
+          .usesOf(numberAt(given))
+          .forEach(
+              use -> lines.add(new Value[] {Value.of(use.assembly()), Value.of(use.part())}, null));
+    }
+    RowSorter entries = upload.newSorter();
+    var recorded = new KeyGroups(before.all(Provenance.RELATION), 2);
+    for (RowCursor line = lines.sorted(); line.next(); ) {
+      recorded.take(line.sortKey(2)).forEach(entry -> entries.add(entry.row(), null));
+    }
+    return entries.sorted();
   }
 
   /** A part that its documents have dropped stays raw only while nothing has it. */

@@ -15,6 +15,8 @@ final class KeyGroups {
   private final RowCursor cursor;
   private final int columns;
   private final RowMemory memory = new RowMemory();
+
+  /** Whether the cursor is at a row that has not been taken. It moves only when it must. */
   private boolean hasRow;
 
   KeyGroups(RowCursor cursor) {
@@ -24,30 +26,33 @@ final class KeyGroups {
   KeyGroups(RowCursor cursor, int columns) {
     this.columns = columns;
     this.cursor = cursor;
-    this.hasRow = cursor.next();
   }
 
   boolean hasNext() {
+    hasRow = hasRow || cursor.next();
     return hasRow;
   }
 
   /** The next group's key. */
   byte[] key() {
+    var _ = hasNext();
     return cursor.sortKey(columns);
   }
 
   /** Whether a row has this key. The group is not taken. */
   boolean has(byte[] key) {
-    if (hasRow && Arrays.compareUnsigned(key(), key) < 0) {
-      hasRow = cursor.nextFrom(key);
+    int order = hasRow ? Arrays.compareUnsigned(key(), key) : -1;
+    if (order < 0) {
+      hasRow = cursor.nextWith(key);
+      return hasRow && Arrays.equals(key(), key);
     }
-    return hasRow && Arrays.equals(key(), key);
+    return order == 0;
   }
 
   /** All the rows with this key. Their memory is charged. */
   List<StagedRow> take(byte[] key) {
     List<StagedRow> rows = new ArrayList<>();
-    for (long bytes = 0; has(key); hasRow = cursor.next()) {
+    for (long bytes = 0; has(key); hasRow = false) {
       rows.add(new StagedRow(cursor.row(), cursor.origin()));
       bytes += RowMemory.bytesOf(rows.getLast().row());
       memory.hold(bytes);
@@ -57,12 +62,13 @@ final class KeyGroups {
 
   /** The next row. */
   Value[] peek() {
+    var _ = hasNext();
     return cursor.row();
   }
 
   /** Takes the next group, and gives only its first row. */
   StagedRow takeFirst() {
-    var first = new StagedRow(cursor.row(), cursor.origin());
+    var first = new StagedRow(peek(), cursor.origin());
     var _ = skip();
     return first;
   }

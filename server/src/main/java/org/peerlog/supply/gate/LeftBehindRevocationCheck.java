@@ -39,7 +39,7 @@ final class LeftBehindRevocationCheck implements GateCheck {
   public void check(Proposal write, LoadNotes notes) {
     if (write.request.sections().stream()
             .noneMatch(section -> section.options().containsKey(SectionOptions.RENUMBERED))
-        || !write.after.all(REVOKED).next()) {
+        || !write.after.hasRows(REVOKED)) {
       return;
     }
     RowSorter gaining = withPlacesIn(write, write.staged::added, write.before);

@@ -44,7 +44,7 @@ final class LeftOutCertificateCheck implements GateCheck {
   @Override
   public void check(Proposal write, LoadNotes notes) {
     boolean keeps = isKeptIn(write.before) && isKeptIn(write.after);
-    if (keeps && write.before.all(KEPT).next()) {
+    if (keeps && write.before.hasRows(KEPT)) {
       if (write.request.sections().stream().anyMatch(LeftOutCertificateCheck::replacesRegister)) {
         forEachKept(write, row -> write.history.remove(KEPT, row));
       } else if (write.touched.isEveryPart()) {

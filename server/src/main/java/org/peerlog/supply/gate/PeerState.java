@@ -54,6 +54,10 @@ final class PeerState {
     return facts.all(relation);
   }
 
+  boolean hasRows(String relation) {
+    return facts.hasRows(relation);
+  }
+
   /** The values in a column of the stored rows. */
   LookAlikes.Names names(String relation, int column) {
     return (mayBegin, action) -> facts.search(relation, column, mayBegin, action);

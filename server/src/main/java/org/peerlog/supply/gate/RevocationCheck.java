@@ -47,7 +47,7 @@ final class RevocationCheck implements GateCheck {
   @Override
   public void check(Proposal write, LoadNotes notes) {
     if (!write.touched.isEmpty()
-        && (write.after.hasRules(REVOKED) || write.after.all(REVOKED).next())) {
+        && (write.after.hasRules(REVOKED) || write.after.hasRows(REVOKED))) {
       new Run(write, notes).checkAll();
       new RenumberedParts(write).refuseMissedRevocations(notes);
     }
@@ -64,7 +64,7 @@ final class RevocationCheck implements GateCheck {
                     name.equals(CERTIFICATE)
                         || name.equals(SITE_CERTIFICATE)
                         || !StandardRules.RELATIONS.contains(name))
-            .anyMatch(name -> peer.all(name).next());
+            .anyMatch(name -> peer.hasRows(name));
   }
 
   private static final class Run {

@@ -29,7 +29,7 @@ record RevocationHistory(Proposal write) {
   }
 
   boolean hasAbsentParts() {
-    return exists() && (write.before.all(REVOCATIONS).next() || write.before.all(NUMBERS).next());
+    return exists() && (write.before.hasRows(REVOCATIONS) || write.before.hasRows(NUMBERS));
   }
 
   LookAlikes.Names absentParts() {

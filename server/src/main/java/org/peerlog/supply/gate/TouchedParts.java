@@ -65,7 +65,7 @@ final class TouchedParts {
 
   /** All that could have a certificate after the write. */
   void searchKnown(Predicate<String> mayBegin, Consumer<Value> action) {
-    boolean mayVouch = write.after.all(SITE_CERTIFICATE).next() && write.after.all(OUTSIDE).next();
+    boolean mayVouch = write.after.hasRows(SITE_CERTIFICATE) && write.after.hasRows(OUTSIDE);
     Set<String> leftOut = mayVouch ? Set.of(REVOKED) : Set.of(REVOKED, BOM);
     for (AuditInputs.Input input : inputs()) {
       if (input.column() != AuditInputs.ANY_PART && !leftOut.contains(input.relation())) {
@@ -112,7 +112,7 @@ final class TouchedParts {
   }
 
   private boolean hasStoredRevocations() {
-    return write.staged.changes(REVOKED) || write.before.all(REVOKED).next();
+    return write.staged.changes(REVOKED) || write.before.hasRows(REVOKED);
   }
 
   private void searchRevoked(

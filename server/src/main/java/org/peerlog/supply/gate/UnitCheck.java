@@ -34,7 +34,7 @@ final class UnitCheck implements GateCheck {
   public void check(Proposal write, LoadNotes notes) {
     if (StandardRelease.storesUnits(write.after.rules())
         && (write.staged.changes(UNITS)
-            || (write.staged.changes(BOM) && write.after.all(UNITS).next()))) {
+            || (write.staged.changes(BOM) && write.after.hasRows(UNITS)))) {
       new Run(write, notes).checkAll();
     }
   }

@@ -75,8 +75,7 @@ final class WithdrawalCheck implements GateCheck {
         && Stream.of(PART, RAW, BOM, CERTIFICATE, REVOKED)
             .allMatch(
                 table ->
-                    StandardTables.fits(write.after.rules(), table)
-                        && !write.after.all(table).next());
+                    StandardTables.fits(write.after.rules(), table) && !write.after.hasRows(table));
   }
 
   private record Run(Proposal write, RevocationHistory history, LoadNotes notes) {

@@ -56,6 +56,24 @@ final class RecordingSnapshot implements Snapshot {
   }
 
   @Override
+  public boolean isEmpty(Index index) {
+    read.add(index.relation());
+    return stored.isEmpty(index);
+  }
+
+  @Override
+  public boolean hasFacts(Index index) {
+    read.add(index.relation());
+    return stored.hasFacts(index);
+  }
+
+  @Override
+  public boolean mayHaveInLead(Index index, char mark, Runnable pause) {
+    read.add(index.relation());
+    return stored.mayHaveInLead(index, mark, pause);
+  }
+
+  @Override
   public SortedPage readSorted(Index index, byte @Nullable [] from, int mostFacts) {
     read.add(index.relation());
     return stored.readSorted(index, from, mostFacts);

@@ -1,5 +1,7 @@
 package org.peerlog.peer.store.load;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.Snapshot;
@@ -21,7 +23,7 @@ final class RelationDifference {
   /** Of the removed rows, those that no section named. */
   long dropped;
 
-  /** The stored rows that were read; all of them, if a section replaces any. */
+  /** How many rows were stored, if a section replaces any. */
   long stored;
 
   RelationDifference(
@@ -29,9 +31,43 @@ final class RelationDifference {
     this.before = before;
     added = space.newRun();
     removed = space.newRun();
-    merge(staged, new StoredKeys(before, staged.shape.relation(), space::pause), onProgress);
+    var old = new StoredKeys(before, staged.shape.relation(), space::pause);
+    if (staged.replacesAny()) {
+      merge(staged, old, onProgress);
+    } else {
+      lookUp(staged, old, onProgress);
+    }
     added.finish();
     removed.finish();
+  }
+
+  /** Only the rows that it names can change. */
+  private void lookUp(StagedRelation staged, SortedKeys old, LongConsumer onProgress) {
+    SortedKeys wanted = staged.wanted.keys();
+    SortedKeys unwanted = staged.unwanted.keys();
+    for (long compared = 0; ; ) {
+      byte[] next = wanted.peek();
+      byte[] gone = unwanted.peek();
+      int order = order(next, gone);
+      if (gone != null && order >= 0) {
+        if (order > 0 && old.skipTo(gone)) {
+          removed.add(requireNonNull(old.peek()));
+        }
+        unwanted.skipRow(gone);
+      } else if (next == null) {
+        return;
+      } else {
+        if (old.skipTo(next)) {
+          old.advance();
+        } else {
+          added.add(next);
+        }
+        wanted.skipRow(next);
+        if (++compared % ROWS_BETWEEN_REPORTS == 0) {
+          onProgress.accept(compared);
+        }
+      }
+    }
   }
 
   private void merge(StagedRelation staged, SortedKeys old, LongConsumer onProgress) {
@@ -39,13 +75,6 @@ final class RelationDifference {
     SortedKeys unwanted = staged.unwanted.keys();
     for (long compared = 0; ; ) {
       byte[] next = wanted.peek();
-      if (!staged.replacesAny()) { // Only the rows that it names can change.
-        byte[] named = order(next, unwanted.peek()) <= 0 ? next : unwanted.peek();
-        if (named == null) {
-          return;
-        }
-        var _ = old.skipTo(named);
-      }
       byte[] held = old.peek();
       int order = order(held, next);
       if (held != null && order < 0) {

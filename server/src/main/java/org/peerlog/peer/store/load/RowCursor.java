@@ -32,20 +32,27 @@ public final class RowCursor {
     return Arrays.copyOf(sortKey, sortKey.length + Long.BYTES);
   }
 
-  /** As {@link #next}, but passes over the rows before a {@link #sortKey}, mostly unread. */
-  public boolean nextFrom(byte[] sortKey) {
+  /**
+   * Moves to the next row with this {@link #sortKey}, if there is one. It passes over the rows
+   * before that, mostly unread, and over none after it.
+   */
+  public boolean nextWith(byte[] sortKey) {
     var _ = keys.skipTo(firstWith(sortKey));
-    return next();
+    return take(keys.peekIn(sortKey));
   }
 
   /** Whether a cursor that has not moved yet has this very row. */
   public boolean finds(Value[] row) {
-    return nextFrom(SortKeys.leading(SortKeys.of(row, 0), row.length)) && Arrays.equals(row(), row);
+    return nextWith(SortKeys.leading(SortKeys.of(row, 0), row.length)) && Arrays.equals(row(), row);
   }
 
   /** Moves to the next row, if there is one. */
   public boolean next() {
-    key = keys.peek();
+    return take(keys.peek());
+  }
+
+  private boolean take(byte @Nullable [] next) {
+    key = next;
     if (key != null) {
       keys.advance();
     }

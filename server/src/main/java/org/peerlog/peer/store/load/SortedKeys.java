@@ -1,12 +1,21 @@
 package org.peerlog.peer.store.load;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.peerlog.peer.store.rocks.facts.SortKeys;
 
 /** A stream of {@link SortKeys sort keys}, in rising order. */
 interface SortedKeys {
+  @SuppressWarnings("MutablePublicArray") // It is empty.
+  byte[] EVERY_KEY = {};
+
   /** The next key, without taking it; null at the end. */
   byte @Nullable [] peek();
+
+  /** The same, if it starts with these bytes. The keys before all such must have been taken. */
+  default byte @Nullable [] peekIn(byte[] prefix) {
+    return peek() instanceof byte[] key && MetadataKeys.startsWith(key, prefix) ? key : null;
+  }
 
   /** Takes the key that {@link #peek} has given. */
   void advance();

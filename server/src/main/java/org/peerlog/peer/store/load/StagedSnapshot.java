@@ -26,8 +26,6 @@ import org.peerlog.peer.store.rocks.facts.SortKeys;
  * they are sorted for an index when it is first read. A relation that is not stored has no rows.
  */
 public final class StagedSnapshot implements Snapshot {
-  private static final byte[] EVERY_KEY = {};
-
   private final Program program;
   private final Snapshot stored;
   private final Map<String, RelationDifference> differences;
@@ -67,6 +65,16 @@ public final class StagedSnapshot implements Snapshot {
       widened.add(now.withDefaults(rows.row()), null);
     }
     return widened.sorted();
+  }
+
+  /** Whether {@link #all} would give a row. It seldom reads one. */
+  public boolean hasRows(String relation) {
+    return (FactRows.declaration(program, relation) instanceof Declaration declared
+            && !(differences.get(relation) instanceof RelationDifference changes
+                && changes.removed.count() > 0)
+            && inStore(declared.indexes().getFirst()) instanceof Index index
+            && stored.hasFacts(index))
+        || all(relation).next();
   }
 
   /** The first row with that value in a column that passes a test, if there is one. */
@@ -264,7 +272,9 @@ public final class StagedSnapshot implements Snapshot {
   }
 
   private static byte[] prefixOf(Value[] key) {
-    return key.length == 0 ? EVERY_KEY : SortKeys.leading(SortKeys.of(key, 0), key.length);
+    return key.length == 0
+        ? SortedKeys.EVERY_KEY
+        : SortKeys.leading(SortKeys.of(key, 0), key.length);
   }
 
   @Override

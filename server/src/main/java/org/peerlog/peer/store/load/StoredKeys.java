@@ -1,8 +1,11 @@
 package org.peerlog.peer.store.load;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.ast.Index;
+import org.peerlog.datalog.store.Page;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.SortedPage;
 import org.peerlog.datalog.store.entry.RowCheck;
@@ -10,7 +13,8 @@ import org.peerlog.peer.store.rocks.facts.SortKeys;
 
 /**
  * A stored relation's facts. Its pages grow while they are used, and shrink while they are mostly
- * skipped. So a large file costs one scan of the relation, and a small one a seek for each row.
+ * skipped. So a large file costs one scan of the relation, and a smaller one a seek for each row.
+ * The first few rows that are skipped to cost only a lookup.
  */
 final class StoredKeys implements SortedKeys {
   private static final int FEWEST_FACTS = 4;
@@ -18,6 +22,8 @@ final class StoredKeys implements SortedKeys {
 
   /** A seek costs about as much as reading so many facts. */
   private static final int FACTS_PER_SEEK = 16;
+
+  private static final int MOST_LOOKUPS = 16;
 
   private final Snapshot snapshot;
   private final Index index;
@@ -27,12 +33,14 @@ final class StoredKeys implements SortedKeys {
   private int pageFacts = FEWEST_FACTS;
   private int usesOfPage;
   private byte @Nullable [] resume;
-  private boolean hasMore = true;
+  private boolean hasMore;
+  private int lookups;
 
   StoredKeys(Snapshot snapshot, String relation, Runnable pause) {
     this.snapshot = snapshot;
     this.index = RowCheck.of(snapshot.program(), relation).declaration().indexes().getFirst();
     this.pause = pause;
+    this.hasMore = !snapshot.isEmpty(index);
   }
 
   @Override
@@ -52,6 +60,17 @@ final class StoredKeys implements SortedKeys {
   }
 
   @Override
+  public byte @Nullable [] peekIn(byte[] prefix) {
+    boolean isBeyond = position == page.size() && resume != null && isBeyond(resume, prefix);
+    return isBeyond ? null : SortedKeys.super.peekIn(prefix);
+  }
+
+  private static boolean isBeyond(byte[] key, byte[] prefix) {
+    int length = Math.min(key.length - Long.BYTES, prefix.length);
+    return Arrays.compareUnsigned(key, 0, length, prefix, 0, length) > 0;
+  }
+
+  @Override
   public void advance() {
     position++;
     usesOfPage++;
@@ -62,11 +81,38 @@ final class StoredKeys implements SortedKeys {
     while (position < page.size() && SortKeys.compareRows(page.get(position), row) < 0) {
       position++;
     }
-    if (position == page.size() && (resume == null || SortKeys.compareRows(resume, row) < 0)) {
+    if (position == page.size() && hasMore) {
+      if (resume != null && SortKeys.compareRows(resume, row) > 0) {
+        return false;
+      }
       resume = row;
+      if (lookups++ < MOST_LOOKUPS && !index.columns().isEmpty() && lookUp(row)) {
+        return skipTo(row);
+      }
     }
     boolean isNext = peek() instanceof byte[] key && SortKeys.compareRows(key, row) == 0;
     usesOfPage += isNext ? 0 : 1;
     return isNext;
+  }
+
+  /** Makes a page of the facts with that row's first value, unless they are very many. */
+  private boolean lookUp(byte[] row) {
+    pause.run();
+    Page found = snapshot.read(index, SortKeys.row(row, 1));
+    if (found.rest() != null) {
+      lookups = MOST_LOOKUPS;
+      return false;
+    }
+    int width = index.columns().size();
+    List<byte[]> keys = new ArrayList<>(found.rows());
+    for (int i = 0; i < found.rows(); i++) {
+      keys.add(SortKeys.of(Arrays.copyOfRange(found.cells(), i * width, (i + 1) * width), 0));
+    }
+    keys.sort(Arrays::compareUnsigned);
+    page = keys;
+    position = 0;
+    usesOfPage = 0;
+    resume = SortKeys.beyondLeadOf(row);
+    return true;
   }
 }

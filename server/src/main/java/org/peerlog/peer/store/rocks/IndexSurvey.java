@@ -3,6 +3,8 @@ package org.peerlog.peer.store.rocks;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.store.KeyHashes;
 import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.value.Value;
 
 /**
  * What one look at a whole index has shown. Rules test each part against lists that are short or
@@ -16,6 +18,10 @@ final class IndexSurvey {
   final long version;
 
   final boolean isEmpty;
+  final boolean hasFacts;
+
+  /** Of a read that gave a fact; or of the whole relation, if there was none. */
+  final int keyHashOfSample;
 
   /** Has two bits of one word set for each leading value; or all, if they are too many. */
   private final long[] filter;
@@ -26,7 +32,13 @@ final class IndexSurvey {
   IndexSurvey(Index index, Page first, long version) {
     this.version = version;
     isEmpty = first.rows() == 0 && first.rest() == null;
+    hasFacts = first.rows() > 0;
     int arity = index.columns().size();
+    Value[] sample =
+        hasFacts && arity > 0
+            ? new Value[] {first.cells()[index.columns().getFirst()]}
+            : Value.NONE;
+    keyHashOfSample = Snapshot.keyHash(index, sample);
     if (first.rest() != null || arity == 0) {
       filter = new long[] {-1};
       return;

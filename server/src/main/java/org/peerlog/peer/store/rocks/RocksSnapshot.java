@@ -145,15 +145,44 @@ final class RocksSnapshot implements Snapshot {
         && (!seen.isEmpty || isUnchanged(KeyHashes.ofRelation(index.relation()), seen.version))) {
       return seen.isEmpty;
     }
+    return surveyAnew(index) instanceof IndexSurvey now && now.isEmpty;
+  }
+
+  @Override
+  public boolean hasFacts(Index index) {
+    if (schema.surveys().get(index.ordinal()) instanceof IndexSurvey seen
+        && isUnchanged(seen.keyHashOfSample, seen.version)) {
+      return seen.hasFacts;
+    }
+    return surveyAnew(index) instanceof IndexSurvey now && now.hasFacts;
+  }
+
+  @Override
+  public boolean mayHaveInLead(Index index, char mark, Runnable pause) {
+    StoredIndex stored = schema.index(index.ordinal());
+    Runnable between =
+        () -> {
+          pause.run();
+          state.checkReadable(version);
+        };
+    try {
+      return !state.hasWrittenSince(version, stored)
+          || stored.leadMarks().mayHave(mark, state.database(), stored, version, between);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  private @Nullable IndexSurvey surveyAnew(Index index) {
     if (version != state.progress().lastVersion()) {
-      return false;
+      return null;
     }
     try {
       var survey = new IndexSurvey(index, read(index, Value.NONE), version);
       schema.surveys().set(index.ordinal(), survey);
-      return survey.isEmpty;
+      return survey;
     } catch (UnreadableException _) {
-      return false; // The lookup will meet that too, if it needs the disk.
+      return null; // The lookup will meet that too, if it needs the disk.
     }
   }
 

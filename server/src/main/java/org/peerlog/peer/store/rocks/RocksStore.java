@@ -496,7 +496,7 @@ final class RocksStore implements Store {
 
   @Override
   public Forgotten forgotten() {
-    return Retention.forgotten(state.database());
+    return state.forgotten();
   }
 
   @Override

@@ -54,7 +54,7 @@ final class Schema {
     this.memory = new SharedMemory(() -> OVERHEAD_BYTES + program.bytesNow());
   }
 
-  /** By index. One that had facts is not surveyed again. */
+  /** By index. */
   AtomicReferenceArray<@Nullable IndexSurvey> surveys() {
     return surveys;
   }
@@ -80,6 +80,7 @@ final class Schema {
       StoredIndex fresh = stored(next, index, id);
       StoredIndex chosen = known.stream().filter(fresh::sameShape).findFirst().orElse(fresh);
       if (chosen.id() == id) {
+        fresh.leadMarks().startEmpty();
         known.add(fresh);
         id++;
       }

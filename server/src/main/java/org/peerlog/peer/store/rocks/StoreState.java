@@ -12,6 +12,7 @@ import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.store.DiskReserve;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.FactHasher;
+import org.peerlog.datalog.store.Forgotten;
 import org.peerlog.datalog.store.Part;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.UnreadableException;
@@ -60,6 +61,7 @@ final class StoreState {
   private static final long RULES = -1;
 
   private final Database database;
+  private final long firstVersion;
   private final long logBudgetBytes;
   private final AppendBudget budget;
   private final Log log;
@@ -73,6 +75,7 @@ final class StoreState {
   private WrittenKeys keysOfParts = new WrittenKeys();
   private long bytesOfParts;
   private volatile Progress progress;
+  private volatile Forgotten forgotten;
   private volatile long logKeptAfter = Long.MAX_VALUE;
 
   /** It may lag the last version for as long as the partner is down, and must stay readable. */
@@ -100,6 +103,8 @@ final class StoreState {
     this.unfinished = new UnfinishedWrite(database);
     this.progress = Progress.read(database);
     this.oldestVersion = progress.oldestVersion();
+    this.firstVersion = progress.lastVersion();
+    this.forgotten = Retention.forgotten(database);
     this.feed = new ChangeFeed(node::feedBytes);
     long oldestReplayable = Math.max(oldestVersion, progress.firstLogged() - 1);
     HashIndexes files;
@@ -223,6 +228,16 @@ final class StoreState {
 
   Progress progress() {
     return progress;
+  }
+
+  /** Whether all that has been written to an index after a version went through this object. */
+  boolean hasWrittenSince(long version, StoredIndex index) {
+    return version >= firstVersion && catalog.newest().indexes().contains(index);
+  }
+
+  Forgotten forgotten() {
+    database.checkOpen();
+    return forgotten;
   }
 
   /** As {@link Snapshot#lastWrite}. */
@@ -549,6 +564,7 @@ final class StoreState {
         });
     oldestVersion = next.oldestVersion();
     progress = next;
+    forgotten = Retention.forgotten(database);
   }
 
   private void record(AtomicWrite batch, Progress next) {

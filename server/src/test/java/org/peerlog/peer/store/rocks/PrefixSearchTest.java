@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.Store;
@@ -26,6 +27,7 @@ import org.peerlog.supply.feed.Spelling;
 
 /** A search of an index finds every name that a comparison with all of them finds. */
 class PrefixSearchTest {
+  private static final String RULES = ".decl use(n: int, name: text). .index use(name).";
   private static final List<String> PIECES =
       List.of(
           "0", "0", "00", "1", "7", "O", "o", "l", "A", "a", "B", "z", "-", ".", ".0", " ", "~",
@@ -70,16 +72,12 @@ class PrefixSearchTest {
       gone.add(new Value[] {Value.of(0), Value.of(changed(name, random))});
     }
     rows.addAll(gone);
-    try (var stores = new RocksStores(new StoreSettings(16 << 20, false, Duration.ZERO, 1 << 16))) {
+    try (var stores = newStores()) {
       Store store = stores.open(folder);
-      for (Write write :
-          List.of(
-              new Write.Rules(".decl use(n: int, name: text). .index use(name)."),
-              new Write.Facts(Map.of(), Map.of("use", rows), OptionalLong.empty()),
-              new Write.Facts(Map.of("use", gone), Map.of(), OptionalLong.empty()))) {
-        store.append(List.of(store.prepare(write, 1)));
-      }
-      Snapshot facts = ((Reading.Ready) store.snapshot(3, 3)).snapshot();
+      save(store, new Write.Rules(RULES));
+      save(store, new Write.Facts(Map.of(), Map.of("use", rows), OptionalLong.empty()));
+      save(store, new Write.Facts(Map.of("use", gone), Map.of(), OptionalLong.empty()));
+      Snapshot facts = latest(store);
       int alike = 0;
       for (int i = 0; i < 400; i++) {
         String wanted = changed(names.get(random.nextInt(names.size())), random);
@@ -87,6 +85,53 @@ class PrefixSearchTest {
       }
       assertThat(alike).isGreaterThan(400);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkIsKnownWhetherItCameBeforeAStartOrAfter(boolean isBefore, @TempDir Path folder) {
+    try (var stores = newStores()) {
+      Store store = stores.open(folder);
+      save(store, new Write.Rules(RULES));
+      save(store, use("A-1"));
+      assertThat(mayHaveASlash(store)).isFalse();
+      save(store, use(isBefore ? "A/2" : "A-2"));
+      assertThat(mayHaveASlash(store)).isEqualTo(isBefore);
+    }
+    try (var stores = newStores()) {
+      Store store = stores.open(folder);
+      assertThat(mayHaveASlash(store)).isEqualTo(isBefore);
+      save(store, new Write.Rules(RULES + " .decl other(n: int)."));
+      save(store, use("A/3"));
+      assertThat(mayHaveASlash(store)).isTrue();
+    }
+  }
+
+  private static RocksStores newStores() {
+    return new RocksStores(new StoreSettings(16 << 20, false, Duration.ofDays(1), 1 << 16));
+  }
+
+  private static void save(Store store, Write write) {
+    store.append(List.of(store.prepare(write, 1)));
+  }
+
+  private static Write use(String name) {
+    List<Value[]> rows = List.<Value[]>of(new Value[] {Value.of(1), Value.of(name)});
+    return new Write.Facts(Map.of(), Map.of("use", rows), OptionalLong.empty());
+  }
+
+  private static Snapshot latest(Store store) {
+    return ((Reading.Ready) store.snapshot(store.lastVersion(), store.lastVersion())).snapshot();
+  }
+
+  private static boolean mayHaveASlash(Store store) {
+    Snapshot facts = latest(store);
+    Index byName =
+        facts.program().indexes().stream()
+            .filter(it -> it.columns().getFirst() == 1)
+            .toList()
+            .getFirst();
+    return facts.mayHaveInLead(byName, '/', () -> {});
   }
 
   private static int compare(Snapshot facts, Set<String> names, String wanted, boolean withSlips) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.rocks.database.Cursor;
 import org.peerlog.peer.store.rocks.database.Database;
 import org.peerlog.peer.store.rocks.database.MetadataKeys;
 
@@ -26,6 +27,8 @@ public record Scan(
     long floor, long through, List<byte[]> events, byte @Nullable [] resume, boolean isOneBucket) {
   /** Less than a page, so that later writes can add facts without moving the end. */
   public static final int FACTS_READ = Snapshot.PAGE_ROWS / 8 * 7;
+
+  private static final int FEW_FACTS = 2;
 
   /** Bounds the time that a page takes where most facts have been removed. */
   private static final int MOST_EVENTS = 16 * Snapshot.PAGE_ROWS;
@@ -79,17 +82,19 @@ public record Scan(
         });
   }
 
-  /** Part of a whole index at one version, whose blocks will not be wanted again soon. */
+  /** Part of a whole index at one version. The blocks of a long part stay out of the cache. */
   public static Scan uncached(
       Database database, StoredIndex index, byte[] from, long version, int mostFacts) {
     var empty = new Scan(version, version, List.of(), null, false);
-    return database.scanOnce(
-        index.id(),
+    Database.Call<Cursor, Scan> read =
         cursor -> {
           var events = new EventCursor(cursor, index, MetadataKeys.space(index.id()), from);
           return requireNonNull(
               empty.fill(new HistorySkipper(events, version, version)::next, mostFacts));
-        });
+        };
+    return mostFacts <= FEW_FACTS
+        ? database.scan(index.id(), read)
+        : database.scanOnce(index.id(), read);
   }
 
   /**

@@ -51,6 +51,15 @@ public final class SortKeys {
     return Arrays.copyOf(key, rest.position());
   }
 
+  /** A key of no row, just after all those with the same first value. */
+  public static byte[] beyondLeadOf(byte[] key) {
+    int slot = Events.bucketLength(key);
+    byte[] beyond = Arrays.copyOf(key, slot + 1 + Events.STAMP_BYTES);
+    beyond[slot]++;
+    Events.setStamp(beyond, 0);
+    return beyond;
+  }
+
   public static Value[] row(byte[] key, int width) {
     var row = new Value[width];
     ByteReader rest = rest(key);

@@ -16,6 +16,7 @@ public final class StoredIndex {
   private final int relationHash;
   private final int[] columns;
   private final List<Type> types;
+  private final LeadMarks leadMarks = new LeadMarks();
 
   /**
    * @param types in declared order
@@ -34,6 +35,10 @@ public final class StoredIndex {
 
   public String relation() {
     return relation;
+  }
+
+  public LeadMarks leadMarks() {
+    return leadMarks;
   }
 
   public int arity() {
@@ -89,6 +94,7 @@ public final class StoredIndex {
         }
         starts[column + 1] = cells.position();
       }
+      leadMarks.add(lead);
       byte[] event = Events.bucket(id, lead, 1 + restBytes + Events.STAMP_BYTES);
       int at = Events.factLength(event) - restBytes;
       event[at - 1] = (byte) Events.slot(lead);
