@@ -81,18 +81,27 @@ public final class NearPrefixes {
       while (at < prefix.length() && at < name.length() && prefix.charAt(at) == name.charAt(at)) {
         at++;
       }
-      int rest = prefix.length() - at;
-      if (rest <= 1
-          || (at == name.length() && rest <= Spelling.LONGEST_REVISION)
-          || name.regionMatches(at + 1, prefix, at + 1, rest - 1)
-          || name.regionMatches(at, prefix, at + 1, rest - 1)
-          || name.regionMatches(at + 1, prefix, at, rest)
-          || (name.regionMatches(at + 1, prefix, at, 1)
-              && name.regionMatches(at, prefix, at + 1, 1)
-              && name.regionMatches(at + 2, prefix, at + 2, rest - 2))) {
+      if (at == prefix.length() || hasASlipAt(at, name, prefix)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A change to digits alone is none, unless it is a swap. */
+  private static boolean hasASlipAt(int at, String name, String prefix) {
+    int rest = prefix.length() - at - 1;
+    boolean addsALetter = !Character.isDigit(prefix.charAt(at));
+    if (at == name.length()) {
+      return addsALetter && rest < Spelling.LONGEST_REVISION;
+    }
+    boolean dropsALetter = !Character.isDigit(name.charAt(at));
+    return ((addsALetter || dropsALetter) && name.regionMatches(at + 1, prefix, at + 1, rest))
+        || (addsALetter && name.regionMatches(at, prefix, at + 1, rest))
+        || (dropsALetter && name.regionMatches(at + 1, prefix, at, rest + 1))
+        || (name.regionMatches(at + 1, prefix, at, 1)
+            && (rest == 0
+                || (name.charAt(at) == prefix.charAt(at + 1)
+                    && name.regionMatches(at + 2, prefix, at + 2, rest - 1))));
   }
 }
