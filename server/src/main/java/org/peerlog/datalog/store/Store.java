@@ -85,6 +85,9 @@ public interface Store extends Contents, AutoCloseable {
   /** Undoes the parts that have no entry, also those from before a crash. It may take seconds. */
   void dropParts();
 
+  /** A large write may be on its way, so work that it would spoil can wait. From any thread. */
+  default void expectLoad() {}
+
   /** A folder for temporary files, on the store's disk. It is emptied when the store opens. */
   Path scratchFolder();
 

@@ -97,6 +97,9 @@ public interface Copy {
    */
   Path scratchFolder();
 
+  /** See {@link org.peerlog.datalog.store.Store#expectLoad}. It is cheap to repeat. */
+  default void expectLoad() {}
+
   /** Never blocks, and takes no lock. */
   Reading open(Pin pin);
 

@@ -90,6 +90,11 @@ public record GuardedCopy(Copy copy, Guard guard) implements Copy {
   }
 
   @Override
+  public void expectLoad() {
+    copy.expectLoad();
+  }
+
+  @Override
   public Path scratchFolder() {
     return copy.scratchFolder();
   }

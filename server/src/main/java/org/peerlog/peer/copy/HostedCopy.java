@@ -55,6 +55,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   private static final int HANDOVER_TICKS = 30;
   private static final long SOUNDING_MILLIS = 500;
+  private static final long LOAD_NEWS_MILLIS = 2000;
   private static final String STUCK =
       "a query worker is stuck, as on a disk that hangs; the copy serves again once it is free";
 
@@ -89,6 +90,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private volatile Assignment latestAssignment;
 
   private volatile Status status;
+  private volatile long loadExpectedMillis;
   private long unflushedBytes;
 
   /** Confined to the timer. */
@@ -197,6 +199,22 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     throw new UnavailableException(status.reason());
   }
 
+  @Override
+  public void expectLoad() {
+    long now = steadyMillis();
+    if (now - loadExpectedMillis > LOAD_NEWS_MILLIS && lifecycle.store() instanceof Store open) {
+      loadExpectedMillis = now;
+      open.expectLoad();
+      for (int other :
+          role() == CopyRole.PRIMARY ? peer.othersThan(node.node()) : List.<Integer>of()) {
+        if (node.links().wireVersion(other) >= FrameHeaders.FIRST_WITH_LOAD_EXPECTED) {
+          node.links().send(other, FrameHeaders.loadExpected(peer.name()));
+          node.links().flush();
+        }
+      }
+    }
+  }
+
   private CompletableFuture<Long> submit(Write write) {
     var pending = new PendingWrite(write, node.timer(), node.meters());
     return post(pending, copy -> copy.write(write, pending));
@@ -300,6 +318,10 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     }
     if (FrameHeaders.noteIn(frame) instanceof ByteReader note) {
       notes.received(from, note);
+      return;
+    }
+    if (FrameHeaders.isLoadExpected(frame) && from == peer.primary()) {
+      expectLoad();
       return;
     }
     Runnable release = node.links().quota().of(from).hold(frame);

@@ -48,7 +48,7 @@ public final class LowPriority {
     }
   }
 
-  static boolean isThisThreadLowered() {
+  public static boolean isThisThreadLowered() {
     return IS_LOWERED.get();
   }
 

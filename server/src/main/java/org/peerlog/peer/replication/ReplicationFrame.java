@@ -90,8 +90,10 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int AGES = 55;
   private static final int RESTORED = 56;
 
-  /** No replicator sees these; see {@link FrameHeaders#ofNote}. */
+  /** No replicator sees these; see {@link FrameHeaders}. */
   static final int NOTE = 57;
+
+  static final int LOAD_EXPECTED = 58;
 
   // How a summary begins, if not with 0.
   private static final int WHOLE = 1;

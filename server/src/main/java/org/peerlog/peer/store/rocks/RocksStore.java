@@ -523,6 +523,11 @@ final class RocksStore implements Store {
     return state.database();
   }
 
+  @Override
+  public void expectLoad() {
+    reads.noteLoad();
+  }
+
   void buildHashIndexesAhead(long nowNanos, long leastBytes) {
     state.hashIndexes().buildAhead(nowNanos, leastBytes);
   }

@@ -197,7 +197,12 @@ public final class LoadRoutes {
             call.copy().scratchFolder(),
             call.exchange().memory(),
             LoadLimits.DEFAULTS,
-            turn::checkWanted);
+            () -> {
+              turn.checkWanted();
+              if (turn.isLong()) {
+                call.copy().expectLoad();
+              }
+            });
     if (StandardTables.underlie(rules)) {
       staging.normalizeBy(Identifiers::normalized);
     }

@@ -31,6 +31,10 @@ final class LoadTurn implements Fuel.Payer, AutoCloseable {
     this.permit = uploads.permitFor(exchange.asker());
   }
 
+  boolean isLong() {
+    return isLong;
+  }
+
   /** Between two steps of work. It throws if the request is no longer wanted. */
   void checkWanted() {
     if (Thread.interrupted()) {

@@ -79,6 +79,10 @@ public final class HashIndex implements AutoCloseable {
   private final HashIndexLayout layout;
   private final ReadResources node;
   private final FileChannel channel;
+
+  /** Null if all of the file is in memory. */
+  private final @Nullable ReadAhead readAhead;
+
   private final Arena arena = Arena.ofShared();
   private final long reservedBytes;
 
@@ -102,6 +106,8 @@ public final class HashIndex implements AutoCloseable {
     this.channel = FileChannel.open(file);
     this.reservedBytes =
         node.reserveForFile(HashIndexLayout.directoryBytes(layout.bins()), layout.fileBytes());
+    boolean isLinux = System.getProperty("os.name").equals("Linux");
+    this.readAhead = isLinux && reservedBytes < layout.fileBytes() ? ReadAhead.of(file) : null;
   }
 
   HashIndexLayout layout() {
@@ -149,7 +155,13 @@ public final class HashIndex implements AutoCloseable {
       return 0;
     }
     try {
-      long from = start.getAtIndex(POSITION, HashIndexLayout.partOf(valueHash, layout.bins()));
+      int bin = HashIndexLayout.partOf(valueHash, layout.bins());
+      long from = start.getAtIndex(POSITION, bin);
+      if (isSecondStep && from >= start.byteSize() && readAhead != null) {
+        long length = start.getAtIndex(POSITION, bin + 1L) - from;
+        readAhead.announce(from, Math.clamp(length, 1, PIECE_BYTES));
+        return 0;
+      }
       return isSecondStep && from >= 0 && from < start.byteSize() - 2 * CACHE_LINE_BYTES
           ? (long) start.get(ValueLayout.JAVA_BYTE, from)
               + start.get(ValueLayout.JAVA_BYTE, from + CACHE_LINE_BYTES)
@@ -229,6 +241,9 @@ public final class HashIndex implements AutoCloseable {
   @Override
   public void close() {
     arena.close();
+    if (readAhead != null) {
+      readAhead.close();
+    }
     node.releaseFromFile(reservedBytes);
     try {
       channel.close();

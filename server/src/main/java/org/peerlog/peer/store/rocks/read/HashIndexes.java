@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.StoreFailedException;
+import org.peerlog.peer.process.LowPriority;
 import org.peerlog.peer.store.rocks.database.Database;
 import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.peerlog.peer.store.rocks.database.StoreFolder;
@@ -124,9 +125,14 @@ public final class HashIndexes {
     }
   }
 
-  /** A lookup had to read the database. */
+  /**
+   * A lookup had to read the database. Those of a long load call for no file, which it would spoil.
+   */
   void missed(StoredIndex index) {
-    if (node.allowsHashIndexes() && policy.missed(index.id()) && busy.compareAndSet(false, true)) {
+    if (node.allowsHashIndexes()
+        && !LowPriority.isThisThreadLowered()
+        && policy.missed(index.id())
+        && busy.compareAndSet(false, true)) {
       inBackground(0, this::choose);
     }
   }

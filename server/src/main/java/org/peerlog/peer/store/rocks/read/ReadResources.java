@@ -52,7 +52,7 @@ public final class ReadResources implements AutoCloseable {
     return 1 + settings.memoryBytes() / 8 / Math.max(1, openCopies.getAsInt());
   }
 
-  void noteLoad() {
+  public void noteLoad() {
     lastLoadNanos = System.nanoTime();
   }
 
