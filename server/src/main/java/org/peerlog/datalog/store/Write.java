@@ -36,8 +36,15 @@ public sealed interface Write {
   /**
    * The version that a write was worked out from, and judged at. The write is refused with a {@link
    * StaleException} if the rules, or a relation that was read, may have been written since.
+   *
+   * @param earlier that of the work which it took over from another attempt, and must hold too
    */
-  record Basis(long version, long epoch, @Nullable Program rules, Set<String> relationsRead) {}
+  record Basis(
+      long version,
+      long epoch,
+      @Nullable Program rules,
+      Set<String> relationsRead,
+      @Nullable Basis earlier) {}
 
   /** May refuse a change of rules, by throwing an {@code InvalidException}. */
   interface Guard {
@@ -110,7 +117,7 @@ public sealed interface Write {
         OptionalLong ifVersion,
         byte[] entry,
         Iterator<byte[]> parts) {
-      this(new Basis(version, epoch, null, readAs.keySet()), readAs, ifVersion, entry, parts);
+      this(new Basis(version, epoch, null, readAs.keySet(), null), readAs, ifVersion, entry, parts);
     }
   }
 

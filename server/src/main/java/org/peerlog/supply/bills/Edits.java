@@ -17,16 +17,24 @@ public final class Edits {
   private final Staging staging;
   private final Map<String, RowSorter> removed = new LinkedHashMap<>();
   private final Map<String, RowSorter> added = new LinkedHashMap<>();
+  private long count;
 
   public Edits(Staging staging) {
     this.staging = staging;
   }
 
+  /** How many rows it has been given. */
+  public long count() {
+    return count;
+  }
+
   public void remove(String relation, Value... row) {
+    count++;
     removed.computeIfAbsent(relation, _ -> staging.newSorter()).add(row, null);
   }
 
   public void add(String relation, Value... row) {
+    count++;
     added.computeIfAbsent(relation, _ -> staging.newSorter()).add(row, null);
   }
 

@@ -59,6 +59,10 @@ public final class LoadNotes {
     this.way = request.options().way();
   }
 
+  long count() {
+    return problems.kept.size() + problems.more + warnings.kept.size() + warnings.more;
+  }
+
   /** The problems that follow are this check's. */
   void begin(@Nullable Check check) {
     current = check;

@@ -55,13 +55,18 @@ public final class SlipGate {
    * @param history gets the rows that the node must write with it
    */
   public static void judge(
-      LoadRequest request, Comparison staged, Program rules, Edits history, LoadNotes notes) {
+      LoadRequest request,
+      Comparison staged,
+      Program rules,
+      Edits history,
+      PassedChecks passed,
+      LoadNotes notes) {
     try (var write = new Proposal(request, staged, rules, history)) {
       if (checksSingleRows(request, rules)) {
-        OF_SINGLE_ROWS.forEach(check -> run(check, write, notes));
+        OF_SINGLE_ROWS.forEach(check -> run(check, write, passed, notes));
       }
       if (StandardTables.underlie(rules)) {
-        OF_AUDITS.forEach(check -> run(check, write, notes));
+        OF_AUDITS.forEach(check -> run(check, write, passed, notes));
       }
     }
   }
@@ -73,7 +78,7 @@ public final class SlipGate {
             .anyMatch(section -> section.options().containsKey(SectionOptions.REPEATED));
   }
 
-  private static void run(GateCheck check, Proposal write, LoadNotes notes) {
+  private static void run(GateCheck check, Proposal write, PassedChecks passed, LoadNotes notes) {
     if (check.name() instanceof Check name && write.request.skips(name)) {
       return;
     }
@@ -87,7 +92,7 @@ public final class SlipGate {
     }
     notes.begin(check.name());
     try {
-      check.check(write, notes);
+      passed.runUnlessItStands(check, write, notes);
     } catch (PeerState.UnansweredException e) {
       notes.problem((Origin) null, requireNonNull(e.getMessage()));
     }

@@ -1,5 +1,6 @@
 package org.peerlog.supply.gate;
 
+import static java.util.Objects.requireNonNull;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.OUTSIDE;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
@@ -21,6 +22,7 @@ import org.peerlog.supply.feed.Spelling;
 final class TouchedParts {
   private final Proposal write;
   private @Nullable RowSorter besideRevoked;
+  private Set<String> readForIt = Set.of();
 
   TouchedParts(Proposal write) {
     this.write = write;
@@ -90,9 +92,10 @@ final class TouchedParts {
    */
   RowCursor besideRevoked() {
     if (besideRevoked == null) {
-      besideRevoked = besideRevoked(isEveryPart());
+      readForIt = write.staged.readsOf(() -> besideRevoked = besideRevoked(isEveryPart()));
     }
-    return besideRevoked.sorted();
+    write.staged.noteReads(readForIt);
+    return requireNonNull(besideRevoked).sorted();
   }
 
   RowSorter besideRevoked(boolean isEveryPart) {

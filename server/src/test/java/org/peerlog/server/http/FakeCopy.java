@@ -198,6 +198,8 @@ final class FakeCopy implements Copy, Snapshot {
 
   @Override
   public Page read(Index index, Value[] key) {
-    return new Page(new Value[] {Value.of(1), Value.of("one")}, 1, null);
+    return key.length > 0 && !key[0].equals(Value.of(1))
+        ? Page.EMPTY
+        : new Page(new Value[] {Value.of(1), Value.of("one")}, 1, null);
   }
 }

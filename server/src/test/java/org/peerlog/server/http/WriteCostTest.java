@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +114,35 @@ class WriteCostTest {
       }
     }
     return counts;
+  }
+
+  @Test
+  void aRevocationAmidASyncHasOnlyItsOwnChecksRepeated(@TempDir Path folder) throws Exception {
+    try (var acme = new StoredPeer(folder)) {
+      List<String> facts =
+          factsOf(5 * ASSEMBLIES).stream()
+              .filter(it -> !it.matches("(imported|bom_unit|coming_line),.*"))
+              .toList();
+      acme.set(StandardRules.text(), facts);
+      var change = FactChange.of("bom,A-101117,BOLT,smelt,1");
+      var revocation =
+          new FutureTask<>(() -> acme.post("", FactChange.of("revoked,S-101124,AS9100,@-1")));
+      var readBeforeIt = new AtomicLong();
+      acme.onStep =
+          () -> {
+            if (acme.api.copy.writes.size() == 1 && readBeforeIt.get() == 0) {
+              readBeforeIt.set(acme.factsRead.sumThenReset());
+              revocation.run();
+            }
+          };
+      assertThat(acme.sync(List.of("bom"), change.appliedTo(facts)).status()).isEqualTo(200);
+
+      assertThat(revocation.get().status()).isEqualTo(200);
+      assertThat(acme.api.copy.holds).containsExactly(Set.of("revoked"));
+      assertThat(acme.facts()).containsAll(change.added());
+      assertThat(readBeforeIt.get()).isGreaterThan(20L * ASSEMBLIES);
+      assertThat(acme.factsRead.sum()).isLessThan(ASSEMBLIES);
+    }
   }
 
   @Test

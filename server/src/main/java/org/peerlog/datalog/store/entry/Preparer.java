@@ -148,18 +148,23 @@ public final class Preparer {
             yield null;
           }
         };
-    if (basis == null) {
-      return;
+    Set<String> stale = new TreeSet<>();
+    boolean isStale = false;
+    for (; basis != null; basis = basis.earlier()) {
+      long then = basis.version();
+      boolean mayHold =
+          watchedSince <= then
+              && then <= synced
+              && epochAt.applyAsLong(then) == basis.epoch()
+              && areSame(basis.rules(), program);
+      isStale |= !mayHold;
+      for (String name : basis.relationsRead()) {
+        if (!mayHold || lastWritten.getOrDefault(name, 0L) > then) {
+          stale.add(name);
+        }
+      }
     }
-    long then = basis.version();
-    boolean isWatched =
-        watchedSince <= then && then <= synced && epochAt.applyAsLong(then) == basis.epoch();
-    Set<String> stale = new TreeSet<>(basis.relationsRead());
-    if (!isWatched || !areSame(basis.rules(), program)) {
-      throw new StaleException(stale);
-    }
-    stale.removeIf(name -> lastWritten.getOrDefault(name, 0L) <= then);
-    if (!stale.isEmpty()) {
+    if (isStale || !stale.isEmpty()) {
       throw new StaleException(stale);
     }
   }

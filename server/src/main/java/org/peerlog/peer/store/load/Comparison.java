@@ -3,13 +3,13 @@ package org.peerlog.peer.store.load;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.store.Snapshot;
@@ -45,7 +45,9 @@ public final class Comparison {
       long earlier = rowsDone;
       LongConsumer report = rows -> onProgress.accept(earlier + rows);
       RelationDifference difference = staged.difference;
-      if (difference == null || !difference.before.equals(before)) {
+      if (difference == null
+          || !(difference.before.equals(before)
+              || (difference.before.equals(before.earlier()) && before.adopt(Set.of(name))))) {
         difference = new RelationDifference(staged, before, space, report);
         staged.difference = difference;
       }
@@ -122,9 +124,41 @@ public final class Comparison {
 
   /** All that has been read so far, by anyone, through {@link #before}. */
   public Write.Basis basis() {
-    Set<String> read = new HashSet<>(before.relationsRead());
-    read.addAll(relations());
-    return new Write.Basis(before.version(), before.epoch(), before.program(), read);
+    return before.basis(relations());
+  }
+
+  /**
+   * The same rows against a later version, with no new comparison. Null if that would not hold.
+   *
+   * @param read the relations from which the rows were worked out
+   * @param written some that have been written since this one's version
+   */
+  public @Nullable Comparison movedTo(Snapshot later, Set<String> read, Set<String> written) {
+    RecordingSnapshot next = before.followedBy(later, written);
+    return next.adopt(read) ? new Comparison(staging, next, _ -> {}) : null;
+  }
+
+  /** Whether it came from {@link #movedTo}. */
+  public boolean followsAnother() {
+    return before.earlier() != null;
+  }
+
+  /**
+   * If true, work that read only these relations before {@link #movedTo} need not be repeated. The
+   * write is then conditional on them as they were.
+   */
+  public boolean adoptEarlierReads(Set<String> relations) {
+    return before.adopt(relations);
+  }
+
+  /** The stored relations that some work reads. */
+  public Set<String> readsOf(Runnable work) {
+    return before.readsOf(work);
+  }
+
+  /** For work that uses what was read before. */
+  public void noteReads(Set<String> relations) {
+    relations.forEach(before::noteRead);
   }
 
   /**

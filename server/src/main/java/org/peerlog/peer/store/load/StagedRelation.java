@@ -39,6 +39,7 @@ final class StagedRelation {
   StagedRelation copy() {
     var copy = new StagedRelation(shape, wanted.copy(), unwanted.copy());
     copy.rows = rows;
+    copy.difference = difference;
     replaced.forEach((columns, values) -> copy.replaced.put(columns, new HashSet<>(values)));
     return copy;
   }

@@ -27,14 +27,14 @@ import org.peerlog.peer.store.rocks.facts.SortKeys;
  */
 public final class StagedSnapshot implements Snapshot {
   private final Program program;
-  private final Snapshot stored;
+  private final RecordingSnapshot stored;
   private final Map<String, RelationDifference> differences;
   private final SortSpace space;
   private final Map<Index, Overlay> overlays = new HashMap<>();
 
   StagedSnapshot(
       Program program,
-      Snapshot stored,
+      RecordingSnapshot stored,
       Map<String, RelationDifference> differences,
       SortSpace space) {
     this.program = program;
@@ -167,6 +167,7 @@ public final class StagedSnapshot implements Snapshot {
   }
 
   private Overlay overlay(Index index) {
+    stored.noteRead(index.relation()); // An overlay may hold stored rows.
     return overlays.computeIfAbsent(index, Overlay::new);
   }
 

@@ -50,9 +50,6 @@ public final class Staging implements AutoCloseable {
   private UnaryOperator<Value> normalForm = UnaryOperator.identity();
   private long rows;
 
-  /** In a fork, how many sections the upload has. */
-  private int uploadedSections = Integer.MAX_VALUE;
-
   /**
    * @param program the rules by which the rows are read
    * @param pause is run after every millisecond or so of work, and may throw to end it
@@ -84,7 +81,6 @@ public final class Staging implements AutoCloseable {
   public Staging fork(Program rules) {
     var fork = new Staging(rules, space);
     fork.sections.addAll(sections);
-    fork.uploadedSections = sections.size();
     fork.rows = rows;
     relations.forEach(
         (name, relation) -> {
@@ -97,11 +93,6 @@ public final class Staging implements AutoCloseable {
   /** From now on each value is taken in this form, and a row is removed in both. Not in a fork. */
   public void normalizeBy(UnaryOperator<Value> form) {
     normalForm = form;
-  }
-
-  /** Whether the client sent that row, and no attempt added it. */
-  public boolean isUploaded(@Nullable Origin origin) {
-    return origin != null && origin.section() < uploadedSections;
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.Fuel;
@@ -33,6 +34,7 @@ import org.peerlog.supply.gate.LoadNotes;
 import org.peerlog.supply.gate.LoadOptions;
 import org.peerlog.supply.gate.LoadRequest;
 import org.peerlog.supply.gate.Merge;
+import org.peerlog.supply.gate.PassedChecks;
 import org.peerlog.supply.gate.RepeatedLines;
 import org.peerlog.supply.gate.SlipGate;
 import org.peerlog.supply.gate.WayIn;
@@ -44,7 +46,8 @@ import org.peerlog.supply.gate.WriteRefusedException;
  *
  * <p>Invariant: an attempt is a function of the upload and one snapshot, and is saved only if all
  * that it read, the rules included, is unchanged. Other writes go on meanwhile. If one changes any
- * of that, the store refuses the attempt, and the next is made while such writes are held.
+ * of that, the store refuses the attempt, and the next is made while such writes are held. It takes
+ * over the work that read none of the changed relations, and stays conditional on what that read.
  */
 final class Load {
   /**
@@ -65,6 +68,12 @@ final class Load {
 
   private OptionalLong ifVersion;
   private boolean isInDoubt;
+
+  /** Those whose writes have made an attempt stale. */
+  private final Set<String> contended = new HashSet<>();
+
+  /** The last merge that was worked out. */
+  private @Nullable Merged merged;
 
   Load(
       Call call,
@@ -155,7 +164,6 @@ final class Load {
   }
 
   private ObjectNode save() throws InterruptedException {
-    Set<String> contended = new HashSet<>();
     for (int left = SPARE_ATTEMPTS; left > 0; ) {
       Snapshot named = ifVersion.isPresent() ? latestIfAt(ifVersion, call) : null;
       try (WriteHold hold = contended.isEmpty() ? null : call.copy().holdWrites(contended)) {
@@ -185,28 +193,56 @@ final class Load {
 
   private record Judged(Comparison staged, ObjectNode report) {}
 
+  /**
+   * @param read the relations that the merge read or compared
+   * @param passed of the first attempt that checked it
+   */
+  private record Merged(Staging rows, Comparison staged, Set<String> read, PassedChecks passed) {}
+
   private Judged judge(Snapshot stored) {
-    return Fuel.paidBy(turn, () -> mergeAndCheck(Staging.recording(stored)));
+    return Fuel.paidBy(turn, () -> mergeAndCheck(stored));
   }
 
-  private Judged mergeAndCheck(Snapshot before) {
+  private Judged mergeAndCheck(Snapshot stored) {
     progress.begin(Phase.COMPARING, staging.rows());
-    Staging attempt = staging.fork(before.program());
-    LoadRequest merged = requestOf(call, request.directory(), request.options(), attempt);
-    merge.merge(merged, attempt, before);
-    merge.complete(merged, attempt, attempt.compareWith(before, progress::reached));
-    var history = new Edits(attempt);
-    ObjectNode report = check(merged, attempt.compareWith(before, _ -> {}), history);
+    Comparison staged =
+        merged == null || contended.isEmpty()
+            ? null
+            : merged.staged.movedTo(stored, merged.read, contended);
+    if (merged == null || staged == null) {
+      merged = null; // If this merge fails, it may still have changed what that one left.
+      merged = mergeWith(Staging.recording(stored));
+      staged = merged.staged;
+    }
+    Staging withHistory = merged.rows.fork(stored.program());
+    var history = new Edits(withHistory);
+    ObjectNode report = check(requestFor(merged.rows), staged, history, merged.passed);
     history.stage();
-    return new Judged(attempt.compareWith(before, _ -> {}), report);
+    return new Judged(withHistory.compareWith(staged.before(), _ -> {}), report);
   }
 
-  private ObjectNode check(LoadRequest request, Comparison staged, Edits history) {
+  private Merged mergeWith(Snapshot before) {
+    Staging rows = staging.fork(before.program());
+    LoadRequest attempt = requestFor(rows);
+    merge.merge(attempt, rows, before);
+    merge.complete(attempt, rows, rows.compareWith(before, progress::reached));
+    Comparison staged = rows.compareWith(before, _ -> {});
+    return new Merged(rows, staged, staged.basis().relationsRead(), new PassedChecks());
+  }
+
+  private LoadRequest requestFor(Staging rows) {
+    return requestOf(call, request.directory(), request.options(), rows);
+  }
+
+  private ObjectNode check(
+      LoadRequest request, Comparison staged, Edits history, PassedChecks passed) {
     progress.begin(Phase.CHECKING, 0);
     var notes = new LoadNotes(request);
     merge.check(request, staged, notes);
-    RepeatedLines.check(request, staging, notes);
-    SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), history, notes);
+    if (!staged.followsAnother()) { // It reads only the upload.
+      RepeatedLines.check(request, staging, notes);
+    }
+    SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), history, passed, notes);
     ObjectNode report = LoadReport.of(request, staged, reported);
     try {
       notes.conclude(report);
