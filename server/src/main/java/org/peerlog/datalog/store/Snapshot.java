@@ -88,6 +88,14 @@ public interface Snapshot {
   }
 
   /**
+   * Either of those, for judging a write. It is no sign of what queries will read, so it calls for
+   * no file that the write may spoil.
+   */
+  default Page readForWrite(Index index, Value[] key, boolean isDistinct) {
+    return isDistinct ? readDistinct(index, key) : read(index, key);
+  }
+
+  /**
    * True only if the index's relation has no facts. It may be false although it has none. Most
    * peers leave several of their declared relations empty, and then no rule need look there.
    */

@@ -48,7 +48,7 @@ public final class LowPriority {
     }
   }
 
-  public static boolean isThisThreadLowered() {
+  static boolean isThisThreadLowered() {
     return IS_LOWERED.get();
   }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;
@@ -65,6 +67,20 @@ public final class StandardTables {
    * order.
    */
   static boolean fits(Program rules, String name) {
+    return !rules.attachment(Misfits.class, Misfits::new).names.contains(name);
+  }
+
+  private record Misfits(Set<String> names) {
+    Misfits(Program rules) {
+      this(
+          rules.relations().stream()
+              .map(Relation::name)
+              .filter(name -> !hasStandardColumns(rules, name))
+              .collect(Collectors.toSet()));
+    }
+  }
+
+  private static boolean hasStandardColumns(Program rules, String name) {
     List<String> standard = COLUMNS.getOrDefault(name, List.of(""));
     if (!(rules.relation(name) instanceof Relation relation)) {
       return true;

@@ -5,8 +5,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +45,10 @@ import org.peerlog.datalog.value.Value;
 public final class Preparer {
   /**
    * @param program the rules after the change
+   * @param difference the entry, if it is of a {@link Write.Difference}
    */
-  private record Pending(long version, Change change, Program program) {}
+  private record Pending(
+      long version, Change change, Program program, @Nullable Entry difference) {}
 
   private final Deque<Pending> pending = new ArrayDeque<>();
 
@@ -84,11 +88,20 @@ public final class Preparer {
           "split it, or use `peerlog load` to add facts and `peerlog sync` to remove them");
     }
     Program after = change instanceof Change.Rules(var next) ? next : program;
-    pending.add(new Pending(version + 1, change, after));
+    var entry = new Entry(version + 1, epoch, payload);
+    pending.add(
+        new Pending(version + 1, change, after, write instanceof Write.Difference ? entry : null));
     for (String relation : writtenBy(write, change)) {
       lastWritten.put(relation, version + 1);
     }
-    return new Entry(version + 1, epoch, payload);
+    return entry;
+  }
+
+  /** The pending entries that add only facts which are absent, and remove only those that hold. */
+  public Set<Entry> differences() {
+    Set<Entry> exact = Collections.newSetFromMap(new IdentityHashMap<>());
+    pending.stream().map(Pending::difference).filter(Objects::nonNull).forEach(exact::add);
+    return exact;
   }
 
   /**

@@ -107,13 +107,13 @@ final class RecordingSnapshot implements Snapshot {
   @Override
   public Page read(Index index, Value[] key) {
     read.add(index.relation());
-    return stored.read(index, key);
+    return stored.readForWrite(index, key, /* isDistinct= */ false);
   }
 
   @Override
   public Page readDistinct(Index index, Value[] key) {
     read.add(index.relation());
-    return stored.readDistinct(index, key);
+    return stored.readForWrite(index, key, /* isDistinct= */ true);
   }
 
   @Override

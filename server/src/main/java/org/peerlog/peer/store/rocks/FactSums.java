@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.store.Entry;
@@ -63,18 +64,24 @@ record FactSums(Database database, Schema schema, long version, FactHasher hashe
     return sum;
   }
 
-  /** See {@link org.peerlog.datalog.store.Store#changesOfSum}. */
-  long[] changesBy(List<Entry> entries) {
+  /**
+   * See {@link org.peerlog.datalog.store.Store#changesOfSum}.
+   *
+   * @param differences those of which every row is known to change a fact
+   */
+  long[] changesBy(List<Entry> entries, Set<Entry> differences) {
     var changes = new LongArrayList();
     var holdsByHash = new Long2BooleanOpenHashMap();
     for (Entry entry : entries) {
+      boolean isExact = differences.contains(entry);
       switch (Change.decode(entry.payload(), schema.program())) {
         case Change.Rules(Program next) -> {
           return changes.isEmpty() ? new long[] {changeBy(next)} : changes.toLongArray();
         }
         case Change.Parts _, Change.Trial _ -> changes.add(0);
         case Change.Facts(List<FactRows> parts) ->
-            changes.add(parts.stream().mapToLong(rows -> changeBy(rows, holdsByHash)).sum());
+            changes.add(
+                parts.stream().mapToLong(rows -> changeBy(rows, isExact, holdsByHash)).sum());
       }
     }
     return changes.toLongArray();
@@ -96,7 +103,7 @@ record FactSums(Database database, Schema schema, long version, FactHasher hashe
   /**
    * @param holdsByHash the facts that earlier rows have named, which the database lacks as yet
    */
-  private long changeBy(FactRows rows, Long2BooleanMap holdsByHash) {
+  private long changeBy(FactRows rows, boolean isExact, Long2BooleanMap holdsByHash) {
     StoredIndex index = schema.indexes(rows.relation()).getFirst();
     ByteReader cells = rows.cells();
     var fact = new Value[index.arity()];
@@ -107,9 +114,9 @@ record FactSums(Database database, Schema schema, long version, FactHasher hashe
         fact[column] = cells.getValue();
       }
       long hash = hasher.ofFact(rows.relation(), rows.array(), from, cells.position());
-
-      boolean held = holdsByHash.containsKey(hash) ? holdsByHash.get(hash) : holds(index, fact);
-      if (held != rows.added()) {
+      if (isExact
+          || rows.added()
+              != (holdsByHash.containsKey(hash) ? holdsByHash.get(hash) : holds(index, fact))) {
         holdsByHash.put(hash, rows.added());
         change += hash;
       }

@@ -131,12 +131,17 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public Page read(Index index, Value[] key) {
-    return read(index, key, /* distinct= */ false);
+    return read(index, key, /* distinct= */ false, /* isOfAQuery= */ true);
   }
 
   @Override
   public Page readDistinct(Index index, Value[] key) {
-    return read(index, key, /* distinct= */ true);
+    return read(index, key, /* distinct= */ true, /* isOfAQuery= */ true);
+  }
+
+  @Override
+  public Page readForWrite(Index index, Value[] key, boolean isDistinct) {
+    return read(index, key, isDistinct, /* isOfAQuery= */ false);
   }
 
   @Override
@@ -203,7 +208,7 @@ final class RocksSnapshot implements Snapshot {
     }
   }
 
-  private Page read(Index index, Value[] key, boolean distinct) {
+  private Page read(Index index, Value[] key, boolean distinct, boolean isOfAQuery) {
     StoredIndex stored = schema.index(index.ordinal());
     Page page = null;
     if (key.length > 0) {
@@ -217,7 +222,7 @@ final class RocksSnapshot implements Snapshot {
     }
     if (page == null) {
       byte[] prefix = Events.prefix(stored.id(), key);
-      return scan(stored, Snapshot.keyHash(index, key), prefix, prefix, distinct);
+      return scan(stored, Snapshot.keyHash(index, key), prefix, prefix, distinct, isOfAQuery);
     }
     try {
       state.checkReadable(version);
@@ -257,17 +262,23 @@ final class RocksSnapshot implements Snapshot {
     }
   }
 
-  private Page scan(StoredIndex index, int keyHash, byte[] prefix, byte[] from, boolean distinct) {
+  private Page scan(
+      StoredIndex index,
+      int keyHash,
+      byte[] prefix,
+      byte[] from,
+      boolean distinct,
+      boolean isOfAQuery) {
     Heartbeat.beat();
     try {
-      Scan facts = state.scans().read(index, keyHash, prefix, from, version);
+      Scan facts = state.scans().read(index, keyHash, prefix, from, version, isOfAQuery);
       state.checkReadable(version);
       facts = distinct ? facts.distinctAfter(prefix) : facts;
       byte[] resume = facts.resume();
       return new Page(
           facts.cells(index),
           facts.events().size(),
-          resume == null ? null : () -> scan(index, keyHash, prefix, resume, distinct));
+          resume == null ? null : () -> scan(index, keyHash, prefix, resume, distinct, isOfAQuery));
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }

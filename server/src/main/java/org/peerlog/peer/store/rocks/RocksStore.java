@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.peerlog.datalog.language.Program;
@@ -220,7 +221,11 @@ final class RocksStore implements Store {
 
   @Override
   public long[] changesOfSum(List<Entry> entries, FactHasher hasher) {
-    return state.sums(hasher).changesBy(entries);
+    Set<Entry> differences;
+    synchronized (preparer) {
+      differences = preparer.differences();
+    }
+    return state.sums(hasher).changesBy(entries, differences);
   }
 
   @Override

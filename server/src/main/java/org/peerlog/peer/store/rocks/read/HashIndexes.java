@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.StoreFailedException;
-import org.peerlog.peer.process.LowPriority;
 import org.peerlog.peer.store.rocks.database.Database;
 import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.peerlog.peer.store.rocks.database.StoreFolder;
@@ -125,14 +124,9 @@ public final class HashIndexes {
     }
   }
 
-  /**
-   * A lookup had to read the database. Those of a long load call for no file, which it would spoil.
-   */
+  /** A lookup had to read the database. */
   void missed(StoredIndex index) {
-    if (node.allowsHashIndexes()
-        && !LowPriority.isThisThreadLowered()
-        && policy.missed(index.id())
-        && busy.compareAndSet(false, true)) {
+    if (node.allowsHashIndexes() && policy.missed(index.id()) && busy.compareAndSet(false, true)) {
       inBackground(0, this::choose);
     }
   }

@@ -81,8 +81,15 @@ public final class ScanCache {
    *
    * @param keyHash that of the lookup which has this prefix
    * @param from the prefix itself, or where an earlier page said to resume
+   * @param isOfAQuery only then does a miss count towards a hash index
    */
-  public Scan read(StoredIndex index, int keyHash, byte[] prefix, byte[] from, long version) {
+  public Scan read(
+      StoredIndex index,
+      int keyHash,
+      byte[] prefix,
+      byte[] from,
+      long version,
+      boolean isOfAQuery) {
     long last = feed.lastVersion();
     long wanted = feed.isUnchanged(keyHash, version, last) ? last : version;
     boolean isPast = wanted < last - RECENT_VERSIONS;
@@ -104,7 +111,7 @@ public final class ScanCache {
       scan = scan.advance(prefix, from, later, floor, through);
     } else {
       scan = Scan.ofVersions(database, index, prefix, from, floor, through);
-      if (scan != null && scan.isOneBucket()) {
+      if (isOfAQuery && scan != null && scan.isOneBucket()) {
         hashIndexes.missed(index);
       }
     }
