@@ -65,11 +65,13 @@ class WriteCostTest {
       noted CRATE,s-101144 rev B,acme
       """;
 
-  private static final String IMPORT =
-      """
-      {"products": [{"id": "%1$s", "parts": [{"id": "%2$s", "maker": "%3$s"},
-        {"id": "%1$s", "maker": "acme", "bill": [["%2$s", "%3$s", 1]]}]}]}
-      """;
+  private static String importOf(Object[] names) {
+    return """
+    {"products": [{"id": "%1$s", "parts": [{"id": "%2$s", "maker": "%3$s"},
+      {"id": "%1$s", "maker": "acme", "bill": [["%2$s", "%3$s", 1]]}]}]}
+    """
+        .formatted(names);
+  }
 
   private static List<String> factsOf(int assemblies) {
     var text = new StringBuilder("outside,Alder site_certificate,Alder,AS9100,2,BSI,@-900,@900");
@@ -106,7 +108,7 @@ class WriteCostTest {
       }
       for (String line : IMPORTS.lines().toList()) {
         Object[] names = line.substring("quiet ".length()).split(",", -1);
-        TestApi.Reply reply = acme.api.asOwner("POST /import", IMPORT.formatted(names));
+        TestApi.Reply reply = acme.api.asOwner("POST /import", importOf(names));
         assertThat(reply.status())
             .as(line + reply.response().body())
             .isEqualTo(line.startsWith("quiet") ? 200 : 400);
