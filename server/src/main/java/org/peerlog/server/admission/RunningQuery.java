@@ -19,6 +19,7 @@ import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.api.Wait;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.RowBlock;
 
 /** Stands between one query's client and its engine, and tells admission what it has met. */
 final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListener {
@@ -171,6 +172,11 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   @Override
   public void rows(List<Row> rows) {
     requireNonNull(client).rows(rows);
+  }
+
+  @Override
+  public void block(RowBlock rows) {
+    requireNonNull(client).block(rows);
   }
 
   @Override

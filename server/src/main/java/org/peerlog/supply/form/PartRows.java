@@ -1,6 +1,8 @@
 package org.peerlog.supply.form;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.peerlog.datalog.engine.api.KeyedRows;
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 
@@ -10,6 +12,9 @@ import org.peerlog.datalog.value.Value;
  */
 abstract class PartRows implements KeyedRows {
   private static final Row KIND = Row.of(Value.of(EvidenceQuery.DOSSIER));
+
+  /** For a dossier that came as a whole row. Nothing is ever added to it. */
+  static final IntArrayList NO_CALLS = new IntArrayList(0);
 
   final Parts parts;
 
@@ -23,12 +28,7 @@ abstract class PartRows implements KeyedRows {
   }
 
   @Override
-  public final void number(Row[] keys, int count, int[] numbers) {
-    parts.numberAll(keys, count, numbers);
-  }
-
-  @Override
-  public final Row key(int number) {
-    return parts.row(number);
+  public final RowSet keys() {
+    return parts.all;
   }
 }

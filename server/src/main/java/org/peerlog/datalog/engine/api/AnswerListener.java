@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.RowBlock;
 
 /**
  * Hears one query's answer: any number of row batches, then one verdict. Called on the query's
@@ -15,6 +16,11 @@ public interface AnswerListener {
    * them throws {@link org.peerlog.datalog.memory.MemoryLimitException}, and the query then ends.
    */
   void rows(List<Row> rows);
+
+  /** As {@link #rows}, but they are valid only during the call. */
+  default void block(RowBlock rows) {
+    rows(rows.toList());
+  }
 
   void verdict(Verdict verdict);
 

@@ -1,6 +1,8 @@
 package org.peerlog.peer.store.rocks;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Index;
@@ -206,6 +208,32 @@ final class RocksSnapshot implements Snapshot {
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }
+  }
+
+  @Override
+  public Page scanLeads(Index index) {
+    return leadsFrom(index, null);
+  }
+
+  @Override
+  public @Nullable List<Value> leadsWrittenSince(Index index, long earlier) {
+    return feed.leadsAdded(schema.index(index.ordinal()), earlier, version);
+  }
+
+  private Page leadsFrom(Index index, byte @Nullable [] from) {
+    Heartbeat.beat();
+    SortedPage page = readSorted(index, from, PAGE_ROWS);
+    List<Value> leads = new ArrayList<>();
+    for (byte[] fact : page.facts()) {
+      Value lead = Events.lead(fact);
+      if (leads.isEmpty() || !leads.getLast().equals(lead)) {
+        leads.add(lead);
+      }
+    }
+    return new Page(
+        leads.toArray(Value.NONE),
+        leads.size(),
+        page.resume() == null ? null : () -> leadsFrom(index, page.resume()));
   }
 
   private Page read(Index index, Value[] key, boolean distinct, boolean isOfAQuery) {
