@@ -34,9 +34,7 @@ public final class StrayBills {
   }
 
   static void forgetListed(Proposal write) {
-    if (write.staged.changes(PART)
-        && isKeptIn(write.after.rules())
-        && write.after.hasRows(TABLE)) {
+    if (write.staged.changes(PART) && isKeptIn(write.after.rules()) && write.after.hasRows(TABLE)) {
       for (RowCursor parts = write.staged.added(PART); parts.next(); ) {
         if (write.after.has(TABLE, parts.row()[0])) {
           write.history.remove(TABLE, parts.row()[0]);

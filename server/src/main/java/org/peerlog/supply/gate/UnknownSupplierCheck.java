@@ -4,7 +4,10 @@ import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.OUTSIDE;
 
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.StagedRow;
@@ -20,13 +23,17 @@ final class UnknownSupplierCheck implements GateCheck {
   @Override
   public void check(Proposal write, LoadNotes notes) {
     RowSorter suppliers = write.staged.newSorter();
-    RowCursor lines = write.request.isDryRun() ? write.after.all(BOM) : write.staged.added(BOM);
-    while (lines.next()) {
-      Value supplier = lines.row()[2];
-      if (!write.request.isMember(supplier)) {
-        suppliers.add(
-            new Value[] {supplier, Value.of(lines.origin() == null ? 1 : 0)}, lines.origin());
-      }
+    BiConsumer<Value, @Nullable Origin> add =
+        (supplier, origin) -> {
+          if (!write.request.isMember(supplier)) {
+            suppliers.add(new Value[] {supplier, Value.of(origin == null ? 1 : 0)}, origin);
+          }
+        };
+    for (RowCursor lines = write.staged.added(BOM); lines.next(); ) {
+      add.accept(lines.row()[2], lines.origin());
+    }
+    if (write.request.isDryRun()) {
+      write.after.names(BOM, 2).search(_ -> true, supplier -> add.accept(supplier, null));
     }
     var members = new MemberNames(write.request.directory());
     for (var each = new KeyGroups(suppliers.sorted()); each.hasNext(); ) {

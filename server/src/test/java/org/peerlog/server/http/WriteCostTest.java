@@ -92,7 +92,11 @@ class WriteCostTest {
       throws Exception {
     Map<String, Long> counts = new TreeMap<>();
     try (var acme = new StoredPeer(Files.createDirectories(folder))) {
-      acme.set(StandardRules.text(), factsOf(assemblies));
+      acme.set(
+          StandardRules.text(),
+          factsOf(assemblies).stream()
+              .filter(it -> asALoad || !it.startsWith("imported"))
+              .toList());
       for (String line : CHANGES.lines().toList()) {
         var change = FactChange.of(line.substring("quiet".length()));
         List<String> sections = new ArrayList<>();
@@ -106,7 +110,17 @@ class WriteCostTest {
         assertThat(line).as(body).startsWith(body.contains("\"message\"") ? "noted" : "quiet");
         counts.put(line, acme.factsRead.sumThenReset());
       }
-      for (String line : IMPORTS.lines().toList()) {
+      String bill =
+          """
+          {"relation": "bom", "mode": "replace", "where": {"assembly": "S-101150"}}
+          ["S-101150", "BOLT", "smelt", 1]
+          """;
+      // Where documents gave rows, any section that replaces also reads the record of those.
+      for (String query : asALoad ? List.<String>of() : List.of("?dry_run=true", "")) {
+        assertThat(acme.load(query, List.of(bill)).json().path("removed").asInt()).isOne();
+        counts.put("replace one bill" + query, acme.factsRead.sumThenReset());
+      }
+      for (String line : asALoad ? IMPORTS.lines().toList() : List.<String>of()) {
         Object[] names = line.substring("quiet ".length()).split(",", -1);
         TestApi.Reply reply = acme.api.asOwner("POST /import", importOf(names));
         assertThat(reply.status())
@@ -159,7 +173,8 @@ class WriteCostTest {
                       .assertThat(facts)
                       .as("%s, as a load: %s", change, asALoad)
                       .isLessThan(
-                          Math.min(1500, 2 * small.getOrDefault(change, 0L) + SLACK_FACTS)));
+                          Math.min(
+                              ASSEMBLIES * 15L, 2 * small.getOrDefault(change, 0L) + SLACK_FACTS)));
     }
     softly.assertAll();
   }

@@ -26,8 +26,10 @@ public final class Comparison {
    * @param rows how many the relation's sections had
    * @param dropped the removed rows that no section named, and that were only left out
    * @param stored how many rows it had before; known only if a section replaces some
+   * @param isWhole if not, {@code stored} is too few, but still over ten times those dropped
    */
-  public record Counts(long rows, long added, long removed, long dropped, OptionalLong stored) {}
+  public record Counts(
+      long rows, long added, long removed, long dropped, OptionalLong stored, boolean isWhole) {}
 
   private final Staging staging;
   private final SortSpace space;
@@ -73,7 +75,8 @@ public final class Comparison {
         difference.added.count(),
         difference.removed.count(),
         difference.dropped,
-        staged.replacesAny() ? OptionalLong.of(difference.stored) : OptionalLong.empty());
+        staged.replacesAny() ? OptionalLong.of(difference.stored) : OptionalLong.empty(),
+        difference.isCountWhole);
   }
 
   /** The rows that the load says are to hold, with any repeats; none if it has no such section. */

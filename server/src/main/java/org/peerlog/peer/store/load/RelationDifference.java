@@ -2,7 +2,10 @@ package org.peerlog.peer.store.load;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.SortedSet;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.peer.store.rocks.facts.SortKeys;
@@ -15,6 +18,7 @@ import org.peerlog.peer.store.rocks.facts.SortKeys;
  */
 final class RelationDifference {
   private static final int ROWS_BETWEEN_REPORTS = 1 << 16;
+  private static final int ROWS_ALWAYS_COUNTED = 1000;
 
   final Snapshot before;
   final Run added;
@@ -23,28 +27,51 @@ final class RelationDifference {
   /** Of the removed rows, those that no section named. */
   long dropped;
 
-  /** How many rows were stored, if a section replaces any. */
+  /** How many rows were stored, if a section replaces any; at least, unless the count is whole. */
   long stored;
+
+  final boolean isCountWhole;
 
   RelationDifference(
       StagedRelation staged, Snapshot before, SortSpace space, LongConsumer onProgress) {
     this.before = before;
     added = space.newRun();
     removed = space.newRun();
-    var old = new StoredKeys(before, staged.shape.relation(), space::pause);
-    if (staged.replacesAny()) {
-      merge(staged, old, onProgress);
+    Supplier<SortedKeys> old = () -> new StoredKeys(before, staged.shape.relation(), space::pause);
+    if (staged.replacedLeads() instanceof SortedSet<byte[]> leads) {
+      var replaced = new RowSorter(space);
+      var rows = new RowCursor(old.get(), staged.width());
+      for (byte[] lead : leads) {
+        while (rows.nextWith(lead)) {
+          if (staged.replaces(SortKeys.of(rows.row(), 0))) {
+            replaced.add(rows.row(), null);
+          }
+        }
+      }
+      lookUp(staged, replaced.keys(), old.get(), onProgress);
+      isCountWhole = staged.replacesAny() && countStored(old.get());
     } else {
-      lookUp(staged, old, onProgress);
+      merge(staged, old.get(), onProgress);
+      isCountWhole = true;
     }
     added.finish();
     removed.finish();
   }
 
-  /** Only the rows that it names can change. */
-  private void lookUp(StagedRelation staged, SortedKeys old, LongConsumer onProgress) {
+  /** Far enough to tell that the dropped rows are under a tenth. Returns whether that is all. */
+  private boolean countStored(SortedKeys old) {
+    for (; stored < ROWS_ALWAYS_COUNTED + 10 * dropped && old.peek() != null; old.advance()) {
+      stored++;
+    }
+    return old.peek() == null;
+  }
+
+  /** Only the rows that it names or replaces can change. */
+  private void lookUp(
+      StagedRelation staged, SortedKeys replaced, SortedKeys old, LongConsumer onProgress) {
     SortedKeys wanted = staged.wanted.keys();
-    SortedKeys unwanted = staged.unwanted.keys();
+    SortedKeys named = staged.unwanted.keys();
+    SortedKeys unwanted = MergedKeys.of(List.of(staged.unwanted.keys(), replaced));
     for (long compared = 0; ; ) {
       byte[] next = wanted.peek();
       byte[] gone = unwanted.peek();
@@ -52,6 +79,7 @@ final class RelationDifference {
       if (gone != null && order >= 0) {
         if (order > 0 && old.skipTo(gone)) {
           removed.add(requireNonNull(old.peek()));
+          dropped += named.skipTo(gone) ? 0 : 1;
         }
         unwanted.skipRow(gone);
       } else if (next == null) {

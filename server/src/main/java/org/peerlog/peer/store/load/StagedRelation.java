@@ -1,11 +1,14 @@
 package org.peerlog.peer.store.load;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.entry.RowCheck;
 import org.peerlog.datalog.value.Value;
@@ -56,6 +59,20 @@ final class StagedRelation {
 
   boolean replacesAny() {
     return !replaced.isEmpty();
+  }
+
+  /** The sort keys of the first values that a replaced row can have, in order; null for any. */
+  @Nullable SortedSet<byte[]> replacedLeads() {
+    SortedSet<byte[]> leads = new TreeSet<>(Arrays::compareUnsigned);
+    for (Map.Entry<List<Integer>, Set<List<Value>>> each : replaced.entrySet()) {
+      if (each.getKey().indexOf(0) != 0) {
+        return null;
+      }
+      for (List<Value> values : each.getValue()) {
+        leads.add(SortKeys.leading(SortKeys.of(new Value[] {values.getFirst()}, 0), 1));
+      }
+    }
+    return leads;
   }
 
   boolean replaces(byte[] storedKey) {

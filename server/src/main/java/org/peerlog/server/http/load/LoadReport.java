@@ -47,7 +47,9 @@ final class LoadReport {
       count(relation, "rows", counts.rows());
       count(relation, "added", counts.added());
       count(relation, "removed", counts.removed());
-      counts.stored().ifPresent(stored -> relation.put("stored", stored));
+      if (counts.isWhole()) {
+        counts.stored().ifPresent(stored -> relation.put("stored", stored));
+      }
       putSamples(relation, staged, name);
     }
     if (!names.contains(UNITS) && staged.removed(UNITS).next()) {
