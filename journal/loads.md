@@ -46,7 +46,7 @@ A usual night fits in one ordinary entry, and has no such window.
 
 Holding writes for the whole upload would shut out a revocation for as long as the client takes. Patching the difference with the writes that overtook it needs lookups in the sorted runs, and the checks would have to run again anyway.
 
-So the comparison takes no lock, and the primary refuses a difference whose relations were written after its snapshot. The load then compares only those again, while writes to them are held. Each refusal adds a relation to the hold, so it ends.
+So the comparison takes no lock, and the primary refuses a difference whose relations were written after its snapshot. The load then [repeats what read those](write-costs.md#a-sync-is-judged-once), while writes to them are held. Each refusal adds a relation to the hold, so it ends.
 
 Writes do wait while parts are applied, since the parts already bear the next version. Giving parts a number that is mapped to a version afterwards would lift that, but would add a lookup to every read path. We left it.
 

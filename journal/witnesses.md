@@ -22,13 +22,31 @@ If both of a peer's machines go back to snapshots, their notes go back too ([B60
 | a witness, with no valid seal | do nothing |
 | the node of any copy | stop every copy. A replica's host could do that anyway, by claiming another history ([B1302](bugs/B1302-only-the-replica-has-a-witness.md)) |
 
-So a copy that is read asks the others to leave a note too. At first only a replica did ([B1170](bugs/B1170-witness-meets-only-the-replica.md)).
+So each copy needs a note of its own at the witness. At first only a replica did ([B1170](bugs/B1170-witness-meets-only-the-replica.md)).
 A copy that missed the read learns of it when it is back, from that partner or from the partner's note at the witness ([B1300](bugs/B1300-copy-that-missed-a-read-has-no-witness.md)).
+
+## Carried notes
+
+In 0.3.0 the copy that was read sent its note, and asked each partner to send one. That was three frames and two socket writes of their own for each version and reader: 70 of an audit's 185 frames on 20 nodes, and about 500 at full size.
+
+Now each copy hands its partners its sealed note with a write's own frames, and the copy that is read leaves them all. No trust is added, since only the sealer believes a note.
+
+| danger | answer |
+|---|---|
+| A partner forges a carried note, or carries an old one | The witness keeps notes by sender and sealer, so this replaces nothing that the copy left itself. A partner could always have kept silent about a read |
+| A copy that was never read knows no reader, and can't renew a note that the witness has lost | It is still told of each reader's first read, and again when the partners reconnect |
+| The carrier moves away | A witness returns a node's notes whoever brought them |
+| A partner's note is missing or behind: it runs 0.3.0, or is the second replica, or the witness runs 0.3.0 | That partner is asked to leave its own, as before |
+
+The prototype kept one list for each sender. A later deposit without the partner's note would have erased it.
+Putting the notes inside the reply would save one frame but no socket write, and would tie the walk's format to them. Not built.
+The tick over all nodes was left: it does nothing for a node that is owed nothing.
 
 ## What it costs
 
-- Three frames of about 70 bytes for each version that a node reads of a peer, or five with three copies. Reading the same version again costs none. Each new connection has one frame each way.
-- One small file at the witness for each copy of a peer that it has read, written with no sync.
+- One frame for each version that a node reads of a peer, in the socket write of the reply. Reading the same version again costs none. Each new connection has one frame each way.
+- Two small frames for each write, in the socket writes of its confirmation and its showing.
+- One file at the witness, written in place with no sync.
 - If no copy of a peer is serving, a restarted one waits 2 s, and up to 5 s while some node neither answers nor refuses. A copy whose partner is whole does not wait.
 - Wire version 18. A node of 0.2.0 is no witness, and leaves no note.
 

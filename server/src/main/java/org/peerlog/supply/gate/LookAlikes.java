@@ -2,6 +2,7 @@ package org.peerlog.supply.gate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -99,9 +100,8 @@ final class LookAlikes {
     BitSet bits = filter == null ? newFilter() : filter;
     filter = bits;
     for (String key : keysOf(other)) {
-      Value sortable = sortable(key);
-      if (bits.get(Math.floorMod(sortable.hashCode(), bits.size()))) {
-        others.add(new Value[] {sortable, other}, null);
+      if (bits.get(bitOf(key, bits))) {
+        others.add(new Value[] {sortable(key), other}, null);
       }
     }
   }
@@ -111,12 +111,22 @@ final class LookAlikes {
     return Value.of(new String(key.getBytes(UTF_8), UTF_8));
   }
 
+  /** The same for a key and its sortable form. */
+  private static int bitOf(String key, BitSet bits) {
+    int hash = 0;
+    for (int at = 0; at < key.length(); at++) {
+      char each = key.charAt(at);
+      hash = 131 * hash + (Character.isSurrogate(each) ? '?' : each);
+    }
+    return Math.floorMod(HashCommon.mix(hash), bits.size());
+  }
+
   private BitSet newFilter() {
     int size = Math.clamp(FILTER_BITS_PER_KEY * keys, Long.SIZE, MOST_FILTER_BITS);
     Fuel.spend(1, size / Byte.SIZE);
     var bits = new BitSet(size);
     for (RowCursor all = names.sorted(); all.next(); ) {
-      bits.set(Math.floorMod(all.row()[0].hashCode(), bits.size()));
+      bits.set(bitOf(all.row()[0].toString(), bits));
     }
     return bits;
   }

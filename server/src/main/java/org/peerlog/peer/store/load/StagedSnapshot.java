@@ -189,10 +189,13 @@ public final class StagedSnapshot implements Snapshot {
     /** Null if the store has no such index. Every row then counts as added. */
     private final @Nullable Index inStore;
 
+    private final boolean isStoreEmpty;
+
     Overlay(Index index) {
       String relation = index.relation();
       columns = index.columns();
       inStore = inStore(index);
+      isStoreEmpty = inStore != null && stored.isEmpty(inStore);
       if (inStore != null && differences.get(relation) instanceof RelationDifference changes) {
         added = lookupIn(changes.added);
         removed = lookupIn(changes.removed);
@@ -232,7 +235,7 @@ public final class StagedSnapshot implements Snapshot {
       byte[] prefix = prefixOf(key);
       boolean hasRemoved = !removed.page(prefix, null).isEmpty();
       Page page = Page.EMPTY;
-      if (inStore != null) {
+      if (inStore != null && !isStoreEmpty) {
         page =
             isDistinct && !hasRemoved
                 ? stored.readDistinct(inStore, key)

@@ -32,6 +32,9 @@ import org.peerlog.peer.store.rocks.read.ScanCache;
  * Nothing pins a version, so that is what keeps compaction from making a page wrong.
  */
 final class RocksSnapshot implements Snapshot {
+  /** A small write reads each key several times. A load would only empty the queries' cache. */
+  private static final int MOST_CACHED_FOR_A_WRITE = 1000;
+
   private final StoreState state;
   private final ChangeFeed feed;
   private final long version;
@@ -43,6 +46,8 @@ final class RocksSnapshot implements Snapshot {
 
   /** Between those reads, it may look another value up. */
   private HashIndex.@Nullable KeyRecord recordBefore;
+
+  private long scansForWrite;
 
   RocksSnapshot(StoreState state, long version, Schema schema, Schema currentSchema) {
     this.state = state;
@@ -299,7 +304,10 @@ final class RocksSnapshot implements Snapshot {
       boolean isOfAQuery) {
     Heartbeat.beat();
     try {
-      Scan facts = state.scans().read(index, keyHash, prefix, from, version, isOfAQuery);
+      Scan facts =
+          isOfAQuery || scansForWrite++ < MOST_CACHED_FOR_A_WRITE
+              ? state.scans().read(index, keyHash, prefix, from, version, isOfAQuery)
+              : Scan.of(state.database(), index, prefix, from, version);
       state.checkReadable(version);
       facts = distinct ? facts.distinctAfter(prefix) : facts;
       byte[] resume = facts.resume();
