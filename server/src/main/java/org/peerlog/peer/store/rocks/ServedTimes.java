@@ -1,13 +1,17 @@
 package org.peerlog.peer.store.rocks;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.peerlog.peer.store.rocks.database.AtomicWrite;
 import org.peerlog.peer.store.rocks.database.Database;
 import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 
 /**
  * By when, on this node's wall clock, each version was being served. An audit record's date is
@@ -24,12 +28,44 @@ final class ServedTimes {
   /** Taken off the time of a write that was found with none, and so may be of any age. */
   private static final long FOUND = 1;
 
+  private static final int MOST_RECENT = 64;
+
   private record Served(long millis, long version) {}
+
+  /**
+   * The last times, in order. Every form asks for the time of each version that it reads, and a
+   * busy peer is read at several at once.
+   *
+   * @param after they tell all that the disk could of the versions after this one
+   */
+  private record Recent(long after, List<Served> times) {
+    Recent with(Served next) {
+      List<Served> longer = new ArrayList<>(times);
+      longer.removeIf(each -> each.millis >= next.millis);
+      longer.add(next);
+      long forgotten = longer.size() > MOST_RECENT ? longer.removeFirst().version : 0;
+      return new Recent(Math.max(after, forgotten), longer);
+    }
+
+    Recent onlyAfter(long version) {
+      return new Recent(Math.max(after, version), times);
+    }
+
+    /** 0 if it is not among them. */
+    long firstMillisOf(long version) {
+      long millis = 0;
+      for (int i = times.size() - 1; i >= 0 && times.get(i).version >= version; i--) {
+        millis = times.get(i).millis;
+      }
+      return version > after ? millis : 0;
+    }
+  }
 
   private final Database database;
   private final Log log;
   private volatile Served newest = new Served(0, 0);
   private volatile Served lastAsked = newest;
+  private final AtomicReference<Recent> recent = new AtomicReference<>(new Recent(0, List.of()));
   private long versionAtOpening;
 
   ServedTimes(Database database, Log log) {
@@ -40,6 +76,7 @@ final class ServedTimes {
   /** Takes what {@link #add} last returned, unless it is of another history. */
   void recover(byte[] saved, long lastVersion) {
     versionAtOpening = lastVersion;
+    askTheDiskThrough(lastVersion);
     if (saved.length == 3 * Long.BYTES) {
       ByteBuffer in = ByteBuffer.wrap(saved);
       var served = new Served(in.getLong(), in.getLong());
@@ -56,7 +93,9 @@ final class ServedTimes {
   /** Returns the bytes for the file. */
   byte[] add(long version, long nowMillis) {
     long mark = log.lastWriteBy(version) <= versionAtOpening ? FOUND : 0;
-    newest = new Served((nowMillis / STEP_MILLIS + 1) * STEP_MILLIS - mark, version);
+    var next = new Served((nowMillis / STEP_MILLIS + 1) * STEP_MILLIS - mark, version);
+    recent.updateAndGet(before -> before.with(next));
+    newest = next;
     return ByteBuffer.allocate(3 * Long.BYTES)
         .putLong(newest.millis)
         .putLong(version)
@@ -77,13 +116,14 @@ final class ServedTimes {
     if (last.version > 0 && last.millis <= millis) {
       return last.version;
     }
-    return database.iterate(
-        iterator -> {
-          iterator.seekForPrev(MetadataKeys.SERVED.at(millis));
-          return Database.isAt(iterator, MetadataKeys.SERVED.prefix())
-              ? ByteBuffer.wrap(iterator.value()).getLong()
-              : 0;
-        });
+    return database.iterate(iterator -> seek(iterator, millis));
+  }
+
+  private static long seek(RocksIterator iterator, long millis) throws RocksDBException {
+    iterator.seekForPrev(MetadataKeys.SERVED.at(millis));
+    return Database.isAt(iterator, MetadataKeys.SERVED.prefix())
+        ? ByteBuffer.wrap(iterator.value()).getLong()
+        : 0;
   }
 
   /**
@@ -95,6 +135,10 @@ final class ServedTimes {
     Served last = newest;
     if (version == 0 || version > last.version) {
       return 0;
+    }
+    long lately = recent.get().firstMillisOf(version);
+    if (lately > 0 && lately % STEP_MILLIS == 0) {
+      return lately;
     }
     if (known.version != version) {
       boolean isFirst = versionServedBy(last.millis - 1) < version;
@@ -133,19 +177,30 @@ final class ServedTimes {
 
   /** The records are in the order of time, so a version is found by halving. */
   private long firstMillisOf(long version) {
-    long low = 0;
-    for (long high = Long.MAX_VALUE; low < high; ) {
-      long middle = low + (high - low) / 2;
-      if (versionServedBy(middle) >= version) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+    Served last = newest;
+    return database.iterate(
+        iterator -> {
+          long low = 0;
+          long high = last.version > 0 && last.version >= version ? last.millis : Long.MAX_VALUE;
+          while (low < high) {
+            long middle = low + (high - low) / 2;
+            boolean isNewest = last.version > 0 && last.millis <= middle;
+            if ((isNewest ? last.version : seek(iterator, middle)) >= version) {
+              high = middle;
+            } else {
+              low = middle + 1;
+            }
+          }
+          return low;
+        });
+  }
+
+  private void askTheDiskThrough(long version) {
+    recent.updateAndGet(before -> before.onlyAfter(version));
   }
 
   void addAll(Map<Long, Long> times) {
+    times.keySet().forEach(this::askTheDiskThrough);
     database.writeUnsynced(
         batch ->
             times.forEach(
@@ -157,6 +212,7 @@ final class ServedTimes {
    * @param lastAlike the later versions up to this one get the time of the first that is kept
    */
   void forgetBefore(long version, long lastAlike) {
+    askTheDiskThrough(Math.max(version, lastAlike));
     byte[] firstKept = firstKeyFrom(version);
     database.clear(MetadataKeys.SERVED.prefix(), firstKept);
     byte[] firstUnlike = firstKeyFrom(lastAlike + 1);

@@ -16,9 +16,11 @@ import static org.peerlog.peer.store.rocks.Fixtures.write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +31,7 @@ import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.Forgotten;
 import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.SkipEpochs;
+import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.Write;
 import org.peerlog.datalog.value.Value;
@@ -118,6 +121,46 @@ class RetentionTest {
     sweep(store, 0);
     sweep(store, 100 * DAY);
     assertThat(LongStream.of(3500, 4500).map(store::versionServedBy)).containsExactly(0L, 4L);
+  }
+
+  @Test
+  void eachVersionOfABusyPeerHasTheFirstTimeThatEitherCopyServedIt() {
+    var random = new SplittableRandom(1);
+    store.noteServed(1, 1000);
+    Map<Long, Long> expected = new HashMap<>();
+    long now = 2000;
+    for (long version = 2; version < 300; version++) {
+      write(store, add("e", List.<Value[]>of(row("x", "y" + version))));
+      if (version % 100 == 0) { // Its partner served it long before this copy does.
+        now += 200;
+        store.addServedTimes(Map.of(version, now / 100 * 100));
+        expected.put(version, now / 100 * 100);
+        now += 5000;
+      }
+      now += random.nextInt(150);
+      store.noteServed(version, now);
+      expected.putIfAbsent(version, now / 100 * 100 + 100);
+      if (version == 150) {
+        reopen();
+      }
+      long newest = version;
+      long asked = Math.max(2, newest - random.nextInt(random.nextBoolean() ? 3 : 200));
+      assertThat(((Reading.Ready) store.snapshot(asked, newest)).snapshot().servedMillis())
+          .as("version %d at %d", asked, newest)
+          .isEqualTo(expected.get(asked));
+    }
+  }
+
+  @Test
+  void theTimesOfRecentVersionsNeedNoDisk() {
+    for (int version = 2; version <= 9; version++) {
+      write(store, add("e", List.<Value[]>of(row("x", "y" + version))));
+      store.noteServed(version, 1000 + 40 * version);
+    }
+    List<Snapshot> read =
+        LongStream.of(9, 3, 8, 4).mapToObj(each -> Fixtures.at(store, each)).toList();
+    store.close();
+    assertThat(read).map(Snapshot::servedMillis).containsExactly(1400L, 1200L, 1400L, 1200L);
   }
 
   @Test
