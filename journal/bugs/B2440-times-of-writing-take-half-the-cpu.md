@@ -1,7 +1,7 @@
 # B2440: under writes, a form's times of writing take half of all CPU
 
 - Status: mended
-- Promises: none
+- Promises: P148
 - Tests: RetentionTest
 
 ## How it showed
