@@ -39,6 +39,7 @@ final class Job {
   /** False while it has had only pins. */
   boolean hasHadWork;
 
+  boolean isKnownToBeLarge;
   boolean hasHadTurn;
   boolean isQueued;
   boolean isClosed;
@@ -70,7 +71,7 @@ final class Job {
   }
 
   boolean isLarge() {
-    return workedMillis > LARGE_MILLIS;
+    return isKnownToBeLarge || workedMillis > LARGE_MILLIS;
   }
 
   boolean isLong() {

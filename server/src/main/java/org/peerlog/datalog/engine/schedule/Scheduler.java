@@ -69,6 +69,9 @@ public interface Scheduler {
     /** Whether its asker has had so much of the worker that others go first. */
     boolean isHeavy();
 
+    /** It is known to be large, so it stands aside from its first turn if it has minutes left. */
+    void giveWay();
+
     /**
      * Reports and forwarded rows are most of an origin's work. They can wait for the site's turn,
      * and then do not hold up the other frames of the node that sent them.

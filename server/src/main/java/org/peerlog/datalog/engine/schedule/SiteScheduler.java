@@ -148,6 +148,11 @@ public final class SiteScheduler implements Scheduler {
     }
 
     @Override
+    public void giveWay() {
+      job.isKnownToBeLarge = true;
+    }
+
+    @Override
     public void defer(int sender, int bytes, MemoryAccount memory, Runnable apply) {
       long held = DECODED_EXPANSION * bytes;
       memory.reserve(held);
