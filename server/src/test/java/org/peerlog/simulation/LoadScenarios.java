@@ -1,5 +1,6 @@
 package org.peerlog.simulation;
 
+import org.peerlog.simulation.workload.AuditMix;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.time.Duration;
@@ -7,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.LoadNote;
@@ -17,8 +17,7 @@ import org.peerlog.simulation.workload.AuditMix.Subject;
 
 /**
  * The rows of the benchmark that concern admission, each run on a {@link LoadedCluster}. {@link
- * LoadTest} asserts on them. As a program, with a seed and a pattern for the names of the rows, it
- * prints the tables in journal/admission.md.
+ * LoadTest} asserts on them. {@link LoadComparison} prints them.
  *
  * @param capacity the audits a second that keep the busiest node working all the time
  */
@@ -39,6 +38,16 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     /** Those that were asked this long after the cluster started, or later. */
     Outcome since(long seconds) {
       return new Outcome(audits.stream().filter(each -> each.askedAt >= seconds * SECOND).toList());
+    }
+
+    /** Those that stand for audits of 50,000 rows or more. */
+    Outcome large() {
+      return new Outcome(
+          audits.stream().filter(each -> each.expectedRows * AuditMix.SCALE >= 50_000).toList());
+    }
+
+    long rowsOnTime() {
+      return answered().mapToLong(audit -> audit.expectedRows).sum();
     }
 
     long count(Fate fate) {
@@ -96,7 +105,7 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
       return String.format(
           Locale.ROOT,
           "%6d asked, %5d admitted, %4d missed (%d late); %4.0f a second;"
-              + " p50 %.2f, p99 %.2f, most %.2f s",
+              + " p50 %.2f, p99 %.2f, most %.2f s; %d rows; %d of %d large",
           audits.size(),
           admitted(),
           missed(),
@@ -104,7 +113,10 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
           goodput(),
           seconds(0.5),
           seconds(0.99),
-          seconds(1));
+          seconds(1),
+          rowsOnTime(),
+          large().count(Fate.ON_TIME),
+          large().audits.size());
     }
   }
 
@@ -238,6 +250,40 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     LoadedCluster cluster = warm(start());
     cluster.finish();
     return outcome(cluster, cluster.run(audits / seconds, seconds));
+  }
+
+  /** Every try of a burst whose clients ask again after a 429, as the project's own do. */
+  Outcome burstAskedAgain(int audits, double seconds) {
+    LoadedCluster cluster = warm(start());
+    cluster.finish();
+    List<LoadedAudit> tries = new ArrayList<>();
+    cluster.offer(
+        audits / seconds,
+        seconds,
+        () -> {
+          int origin = cluster.mix.anyOrigin();
+          String token = "auditor" + cluster.dice.below(cluster.tokens);
+          Subject subject = cluster.mix.anySubject();
+          long due = cluster.scheduler.now() + LoadedCluster.DEADLINE.toNanos();
+          return askPatiently(cluster, () -> cluster.ask(origin, token, subject), due, tries);
+        });
+    cluster.pass(LoadedCluster.DEADLINE.toSeconds());
+    return outcome(cluster, tries);
+  }
+
+  private static LoadedAudit askPatiently(
+      LoadedCluster cluster, Supplier<LoadedAudit> ask, long due, List<LoadedAudit> tries) {
+    cluster.deadlines = () -> Duration.ofNanos(due - cluster.scheduler.now());
+    LoadedAudit audit = ask.get();
+    tries.add(audit);
+    audit.whenRefused(
+        () -> {
+          long pause = SECOND + cluster.dice.below(SECOND / 2);
+          if (4 * (due - cluster.scheduler.now() - pause) >= LoadedCluster.DEADLINE.toNanos()) {
+            cluster.scheduler.after(pause, () -> askPatiently(cluster, ask, due, tries));
+          }
+        });
+    return audit;
   }
 
   /** A twentieth of the capacity at one origin, whose token also asks a huge audit every 5 s. */
@@ -374,52 +420,5 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
   private static Outcome outcome(LoadedCluster cluster, List<LoadedAudit> audits) {
     cluster.finish();
     return new Outcome(audits);
-  }
-
-  private record Row(String name, Supplier<?> run) {}
-
-  private Stream<Row> rows() {
-    String shape =
-        "%3d nodes, %4d/s, %2.0f ms%s: "
-            .formatted(
-                nodes, capacity, conditions.roundTripMillis, conditions.loss > 0 ? "+loss" : "");
-    return Stream.of(
-        new Row(shape + "alone", this::largestAlone),
-        new Row(shape + "cold", this::fromCold),
-        new Row(shape + "change", this::afterNetworkChange),
-        new Row(shape + "restart", () -> afterRestart().since(15)),
-        new Row(shape + "pause", this::aroundPause),
-        new Row(shape + "failover", () -> failover(0.4, /* isPaused= */ true)),
-        new Row(shape + "0.8x", () -> steady(0.8, 15)),
-        new Row(shape + "1.2x", () -> steady(1.2, 30)),
-        new Row(shape + "3x", () -> steady(3, 30)),
-        new Row(shape + "10x", () -> steady(10, 30)),
-        new Row(shape + "network", () -> networkOverload(3, 30)),
-        new Row(shape + "20x", () -> steady(20, 15)),
-        new Row(shape + "small origin", this::smallOriginOverloaded),
-        new Row(shape + "liar", this::besideLiar),
-        new Row(shape + "after", this::afterOverload),
-        new Row(shape + "burst", () -> burst(5 * capacity, 0.2)),
-        new Row(shape + "slow burst", () -> burst(5 * capacity, 1)),
-        new Row(shape + "large", this::besideLargeAudits),
-        new Row(shape + "flood, 1", () -> besideFlood(1)),
-        new Row(shape + "flood, 50", () -> besideFlood(50)));
-  }
-
-  public static void main(String[] arguments) {
-    long seed = Long.parseLong(arguments[0]);
-    var wanted = Pattern.compile(arguments.length > 1 ? arguments[1] : "");
-    Stream.of(
-            new LoadScenarios(seed, 12, 200, Conditions.NEAR),
-            new LoadScenarios(seed, 100, 200, Conditions.NEAR),
-            new LoadScenarios(seed, 100, 200, Conditions.LOSSY),
-            new LoadScenarios(seed, 400, 400, Conditions.NEAR),
-            new LoadScenarios(seed, 400, 400, Conditions.LOSSY))
-        .flatMap(LoadScenarios::rows)
-        .filter(row -> wanted.matcher(row.name).find())
-        .toList()
-        .parallelStream()
-        .map(row -> "%-42s %s".formatted(row.name, row.run.get()))
-        .forEachOrdered(System.out::println);
   }
 }
