@@ -1,5 +1,7 @@
 import { Refusal } from "../api/client.js";
 
+const NODES_DEFAULT_DEADLINE_MILLIS = 30_000;
+
 /**
  * One query, from asking to its end.
  *
@@ -45,7 +47,7 @@ export class Answer {
 
   async #run(client) {
     try {
-      this.verdict = await this.#read(client);
+      this.verdict = await this.#readPatiently(client);
       this.state = this.verdict.status === "complete" ? "complete" : "incomplete";
     } catch (error) {
       this.error = error;
@@ -56,9 +58,37 @@ export class Answer {
     return this;
   }
 
-  async #read(client) {
+  /**
+   * Asks again after a 429, while a quarter of the deadline is left.
+   * @param {any} client
+   */
+  async #readPatiently(client) {
+    const allowed = this.question.deadline_ms ?? NODES_DEFAULT_DEADLINE_MILLIS;
+    const end = performance.now() + allowed;
+    for (let question = this.question; ; ) {
+      try {
+        return await this.#read(client, question);
+      } catch (error) {
+        if (!(error instanceof Refusal && error.code === "busy") || this.columns) throw error;
+        const pause = 1000 * error.retryAfterSeconds * (1 + Math.random() / 2);
+        const left = Math.round(end - performance.now() - pause);
+        if (4 * left < allowed) throw error;
+        await new Promise((resume) => {
+          setTimeout(resume, pause);
+          this.#abort.signal.addEventListener("abort", resume);
+        });
+        question = { ...this.question, deadline_ms: left };
+      }
+    }
+  }
+
+  /**
+   * @param {any} client
+   * @param {object} question
+   */
+  async #read(client, question) {
     let verdict;
-    for await (const line of client.query(this.question, this.#abort.signal)) {
+    for await (const line of client.query(question, this.#abort.signal)) {
       if (line.status) verdict = line;
       else if (line.columns) this.columns = line.columns;
       else if (line.waiting) this.waiting = line.waiting;

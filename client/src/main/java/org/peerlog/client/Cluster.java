@@ -37,6 +37,7 @@ public final class Cluster implements AutoCloseable {
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final HttpClient http;
+  private final boolean asksAgain;
 
   /** Reads {@code cluster.json} in a folder that {@code peerlog cluster init} made. */
   public static Cluster read(Path folder) throws IOException {
@@ -80,6 +81,19 @@ public final class Cluster implements AutoCloseable {
                         text(peer, "auditor_token"))));
     boolean usesTls = nodes.values().stream().anyMatch(n -> "https".equals(n.url().getScheme()));
     http = usesTls ? Http.trusting(folder.resolve(text(json, "ca"))) : Http.plain();
+    asksAgain = true;
+  }
+
+  private Cluster(Cluster whole) {
+    nodes.putAll(whole.nodes);
+    peers.putAll(whole.peers);
+    http = whole.http;
+    asksAgain = false;
+  }
+
+  /** The same nodes and connections, with clients that are {@link PeerClient#askingOnce}. */
+  public Cluster askingOnce() {
+    return new Cluster(this);
   }
 
   public List<Node> nodes() {
@@ -108,9 +122,10 @@ public final class Cluster implements AutoCloseable {
     return client(peer, peer(peer).auditorToken(), peer(peer).copies());
   }
 
-  /** With any token, through just these nodes in this order. With one node there is no retry. */
+  /** With any token, through just these nodes in this order. */
   public PeerClient client(String peer, String token, List<Node> through) {
-    return new PeerClient(http, through.stream().map(Node::url).toList(), peer, token);
+    var client = new PeerClient(http, through.stream().map(Node::url).toList(), peer, token);
+    return asksAgain ? client : client.askingOnce();
   }
 
   /** Drops the connections, and with them any call in progress. The nodes keep running. */

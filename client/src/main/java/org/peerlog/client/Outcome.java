@@ -10,7 +10,7 @@ public sealed interface Outcome {
   /** The rows are all true, but the peers in the verdict's {@code missing} could not answer. */
   record Incomplete(Verdict verdict) implements Outcome {}
 
-  /** The query was refused, since load would have made it late. No row was sent. */
+  /** The query was refused each time, since load would have made it late. No row was sent. */
   record Busy(Duration retryAfter) implements Outcome {}
 
   /** No copy gave a verdict. Any rows that arrived are not an answer. */

@@ -28,9 +28,10 @@ import java.util.stream.Stream;
 /**
  * One peer, reached through one or both of its copies. Safe to share between threads.
  *
- * <p>Reads move on to the other copy when the first is down, silent or not yet serving. Writes are
- * sent once, to the primary: after a 503 or a lost reply they may or may not have taken effect, and
- * only the caller can know whether to send them again (see {@link Changes#ifVersion}).
+ * <p>Reads move on to the other copy when the first is down, silent or not yet serving. A query
+ * that gets 429 is asked again, while a quarter of its deadline is left. Writes are sent once, to
+ * the primary: after a 503 or a lost reply they may or may not have taken effect, and only the
+ * caller can know whether to send them again (see {@link Changes#ifVersion}).
  */
 public final class PeerClient {
   /** With the value {@code auditor}, it has the node treat an owner's token as an auditor's. */
@@ -65,19 +66,20 @@ public final class PeerClient {
 
   private final String peer;
   private final Copies copies;
+  private final boolean asksAgain;
 
   /**
    * @param nodes the addresses of the peer's copies, in the order to try them. Only the primary is
    *     shown the whole token (see {@link Tokens}).
    */
   public PeerClient(HttpClient http, List<URI> nodes, String peer, String token) {
-    this.peer = peer;
-    this.copies = new Copies(http, nodes, peer, token, false);
+    this(peer, new Copies(http, nodes, peer, token, false), /* asksAgain= */ true);
   }
 
-  private PeerClient(String peer, Copies copies) {
+  private PeerClient(String peer, Copies copies, boolean asksAgain) {
     this.peer = peer;
     this.copies = copies;
+    this.asksAgain = asksAgain;
   }
 
   public String peer() {
@@ -86,7 +88,12 @@ public final class PeerClient {
 
   /** A client that sees only what an auditor may, even with an owner's token. */
   public PeerClient asAuditor() {
-    return new PeerClient(peer, copies.asAuditor());
+    return new PeerClient(peer, copies.asAuditor(), asksAgain);
+  }
+
+  /** A client that returns {@link Outcome.Busy} at the first 429, as one that counts them must. */
+  public PeerClient askingOnce() {
+    return new PeerClient(peer, copies, /* asksAgain= */ false);
   }
 
   /** A client for each copy alone, for what the two do not share, such as their disclosure logs. */
@@ -101,7 +108,7 @@ public final class PeerClient {
 
   /** A client for the copy at this address alone. */
   public PeerClient at(URI node) {
-    return new PeerClient(peer, copies.only(node));
+    return new PeerClient(peer, copies.only(node), asksAgain);
   }
 
   public Answer ask(String query) throws IOException {
@@ -131,7 +138,8 @@ public final class PeerClient {
    * @throws RefusedException if the query or the token is not valid
    */
   public Outcome stream(Query query, RowListener listener) throws IOException {
-    return new QueryCall(copies, query, listener).run();
+    var call = new QueryCall(copies, query, listener);
+    return asksAgain ? call.runPatiently() : call.run(query.deadline());
   }
 
   /** Proves one row of a query's answer. Give the query {@link Query#repeating} that answer. */

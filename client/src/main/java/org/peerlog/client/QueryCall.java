@@ -8,9 +8,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * One query, tried at each copy in turn within one deadline.
+ * One query, tried at each copy in turn, and again after a 429, all within one deadline.
  *
  * <p>Invariant: the rows that the listener holds all come from one stream. A second stream may be
  * at other versions, so it starts only if the listener has no rows or has dropped them.
@@ -19,24 +20,55 @@ final class QueryCall {
   /** A node owes its verdict a second after the deadline; the rest is for the network. */
   private static final Duration GRACE = Duration.ofSeconds(5);
 
+  private static final long LEAST_PAUSE_MILLIS = 100;
+
   private final Copies copies;
   private final Query query;
   private final RowListener listener;
-  private final Turns turns;
   private final long startNanos = System.nanoTime();
+  private Turns turns;
 
   QueryCall(Copies copies, Query query, RowListener listener) {
     this.copies = copies;
     this.query = query;
     this.listener = listener;
-    this.turns =
-        new Turns(
-            copies.nodesToQuery(), copies::responds, withinShare(Copies.PROBE_TIMEOUT, query));
+    this.turns = newTurns();
   }
 
-  Outcome run() throws IOException {
+  private Turns newTurns() {
+    return new Turns(
+        copies.nodesToQuery(), copies::responds, withinShare(Copies.PROBE_TIMEOUT, query));
+  }
+
+  Outcome runPatiently() throws IOException {
+    Outcome outcome = run(query.deadline());
+    while (outcome instanceof Outcome.Busy(Duration retryAfter) && hasWaitedOut(retryAfter)) {
+      turns = newTurns();
+      outcome = run(remaining());
+    }
+    return outcome;
+  }
+
+  /** False, at once, if the wait would leave so little time that the query might only run out. */
+  private boolean hasWaitedOut(Duration retryAfter) throws InterruptedIOException {
+    // Those who were refused together must not all come back together.
+    long asked = Math.max(LEAST_PAUSE_MILLIS, retryAfter.toMillis());
+    Duration pause = Duration.ofMillis(asked + ThreadLocalRandom.current().nextLong(asked / 2));
+    if (remaining().minus(pause).compareTo(query.deadline().dividedBy(4)) < 0) {
+      return false;
+    }
+    try {
+      Thread.sleep(pause);
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  Outcome run(Duration allowed) throws IOException {
     var problems = new StringJoiner("; ");
-    Duration remaining = query.deadline();
+    Duration remaining = allowed;
     int notFound = 0;
     while (turns.next() instanceof URI node) {
       var stream = new AnswerStream(listener);

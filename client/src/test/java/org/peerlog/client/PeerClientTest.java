@@ -231,8 +231,35 @@ class PeerClientTest {
   }
 
   @Test
+  void aRefusedQueryIsAskedAgainWithTheTimeThatIsLeft() throws IOException {
+    List<Long> allowed = new CopyOnWriteArrayList<>();
+    URI busyAtFirst =
+        node(
+            exchange -> {
+              allowed.add(
+                  Json.MAPPER.readTree(exchange.getRequestBody()).path("deadline_ms").asLong());
+              allowed.remove(Long.valueOf(0)); // A probe.
+              boolean isBusy = allowed.size() < 2;
+              reply(exchange, isBusy ? 429 : 200, isBusy ? "{}" : COLUMNS + NEW_ROWS + COMPLETE);
+            });
+
+    assertThat(client(busyAtFirst).ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+    assertThat(allowed).hasSize(2).startsWith(30_000L);
+    assertThat(allowed.getLast()).isLessThanOrEqualTo(29_000);
+  }
+
+  @Test
+  void aRefusalStandsIfWaitingItOutWouldLeaveLittleTime() throws IOException {
+    Query brief = Query.of("?- q.").within(Duration.ofMillis(3900));
+
+    assertThat(client(node(429, "{}")).ask(brief).outcome())
+        .isEqualTo(new Outcome.Busy(Duration.ofSeconds(3)));
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
   void busyAndInvalidAreNotTriedElsewhere() throws IOException {
-    assertThat(client(node(429, "{}"), healthy()).ask("?- q.").outcome())
+    assertThat(client(node(429, "{}"), healthy()).askingOnce().ask("?- q.").outcome())
         .isEqualTo(new Outcome.Busy(Duration.ofSeconds(3)));
 
     URI refuses = node(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\",\"line\":2}}");

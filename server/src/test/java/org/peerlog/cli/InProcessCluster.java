@@ -41,7 +41,7 @@ public final class InProcessCluster implements AutoCloseable {
   public InProcessCluster(Path folder, List<String> peers, String settings) throws Exception {
     this.folder = folder;
     new ClusterInit(folder, peers, ClusterInit.loopback(2), TestMesh.freePorts(8)).run();
-    this.cluster = Cluster.read(folder);
+    this.cluster = Cluster.read(folder).askingOnce();
     for (Cluster.Node node : cluster.nodes()) {
       Files.writeString(
           node.folder().resolve(NodeFolder.CONFIGURATION),

@@ -65,7 +65,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
   }
 
   @Test
-  void aBusyReplySaysSoAndCanBeAskedAgain() throws Exception {
+  void aBusyReplyIsWaitedOutIfThereIsTimeAndOtherwiseSaysSo() throws Exception {
     console.open(asAuditor() + ASK_LINK);
     List<Socket> unfinished = new ArrayList<>();
     try {
@@ -74,20 +74,22 @@ class ConsoleTroubleIT extends ConsoleFixture {
         unfinished.add(sendAllButTheLastByte());
       }
       unfinished.add(sendAllButTheLastByte());
+      console.page().getByLabel("Deadline").selectOption("3 s");
       console.ask(Demo.AUDIT);
       console.awaitVerdict("Busy");
       assertThat(console.verdict()).containsText("Try again in 1 second");
       assertThat(console.button("Export CSV")).hasCount(0);
+      console.page().getByLabel("Deadline").selectOption("2 min");
+      console
+          .page()
+          .waitForResponse(
+              response -> response.status() == 429, () -> console.button("Ask again").click());
     } finally {
       for (Socket socket : unfinished) {
         socket.close();
       }
     }
-    while (isAuditorRefused()) {
-      Thread.sleep(10);
-    }
 
-    console.button("Ask again").click();
     console.awaitVerdict(FINDINGS);
   }
 

@@ -194,7 +194,7 @@ public final class FaultsCommand {
           int stream,
       @Option(names = "--seed", defaultValue = "1") long seed)
       throws IOException, InterruptedException {
-    try (Cluster cluster = Cluster.read(folder)) {
+    try (Cluster cluster = Cluster.read(folder).askingOnce()) {
       var history = new History();
       var pace = new Pace(askers, writers, Duration.ofMillis(10), Duration.ofSeconds(deadline));
       var load = new Load(cluster, isWide ? Web::new : Ring::new, history, pace, seed);

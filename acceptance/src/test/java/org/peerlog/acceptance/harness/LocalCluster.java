@@ -26,7 +26,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private LocalCluster(Path folder) throws IOException {
     this.folder = folder;
-    this.description = Cluster.read(folder);
+    this.description = Cluster.read(folder).askingOnce();
     this.nodes = description.nodes().stream().map(node -> new LocalNode(node.folder())).toList();
   }
 

@@ -85,7 +85,7 @@ final class TrainingRun {
     new ClusterInit(folder, world.peers(), ClusterInit.loopback(NODES), DemoConsortium.freePorts())
         .run();
     List<Node> nodes = new ArrayList<>();
-    try (Cluster cluster = Cluster.read(folder)) {
+    try (Cluster cluster = Cluster.read(folder).askingOnce()) {
       for (Cluster.Node node : cluster.nodes()) {
         Files.writeString(
             node.folder().resolve(NodeFolder.CONFIGURATION), AS_IF_LARGE + SHARE_OF_MEMORY);

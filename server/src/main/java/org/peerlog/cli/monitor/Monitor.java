@@ -122,7 +122,7 @@ public final class Monitor {
     return passing.contains(row.key());
   }
 
-  private Answer ask(Query query) throws IOException, InterruptedException {
+  private Answer ask(Query query) throws IOException {
     PatientAsker asker = within -> peer.ask(query.within(within), Verdicts::reportWaiting);
     return asker.ask(deadline);
   }

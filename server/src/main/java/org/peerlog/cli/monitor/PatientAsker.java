@@ -2,7 +2,6 @@ package org.peerlog.cli.monitor;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Outcome;
 
@@ -17,25 +16,14 @@ interface PatientAsker {
    * If only time was lacking, it asks once more with a longer deadline. A member that is out of
    * reach costs only the first.
    */
-  default Answer ask(Duration deadline) throws IOException, InterruptedException {
-    Answer first = waitOutRefusals(deadline);
+  default Answer ask(Duration deadline) throws IOException {
+    Answer first = askWithin(deadline);
     boolean lackedTime =
         first.outcome() instanceof Outcome.Busy
             || (first.outcome() instanceof Outcome.Incomplete(var verdict)
                 && verdict.missing().stream().anyMatch(each -> each.reason().equals("deadline"))
                 && verdict.missing().stream()
                     .noneMatch(each -> each.reason().equals("unreachable")));
-    return lackedTime ? waitOutRefusals(deadline.multipliedBy(LONGER)) : first;
-  }
-
-  private Answer waitOutRefusals(Duration deadline) throws IOException, InterruptedException {
-    Instant end = Instant.now().plus(deadline);
-    while (true) {
-      Answer answer = askWithin(deadline);
-      if (!(answer.outcome() instanceof Outcome.Busy busy) || Instant.now().isAfter(end)) {
-        return answer;
-      }
-      Thread.sleep(busy.retryAfter());
-    }
+    return lackedTime ? askWithin(deadline.multipliedBy(LONGER)) : first;
   }
 }

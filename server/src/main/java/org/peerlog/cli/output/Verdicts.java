@@ -26,7 +26,7 @@ public final class Verdicts {
       case Outcome.Busy busy ->
           throw new Failure(
               Exit.BUSY,
-              "the consortium is busy, and did not start this query; ask again in "
+              "the consortium stayed busy, and did not answer this query; ask again in "
                   + busy.retryAfter().toSeconds()
                   + " s");
       case Outcome.Failed(String reason) -> throw new Failure(Exit.FAILED, "no answer: " + reason);

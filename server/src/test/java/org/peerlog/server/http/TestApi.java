@@ -174,7 +174,8 @@ final class TestApi implements AutoCloseable {
   }
 
   PeerClient client(String token) {
-    return new PeerClient(CLIENT, List.of(URI.create("http://127.0.0.1:" + port)), "acme", token);
+    return new PeerClient(CLIENT, List.of(URI.create("http://127.0.0.1:" + port)), "acme", token)
+        .askingOnce();
   }
 
   /** A client that may write: its token says that it was made at this address. */

@@ -23,7 +23,7 @@ final class LocalConsortium implements AutoCloseable {
 
   LocalConsortium(Path folder, String... peers) throws Exception {
     new ClusterInit(folder, List.of(peers), ClusterInit.loopback(2), TestMesh.freePorts(4)).run();
-    cluster = Cluster.read(folder);
+    cluster = Cluster.read(folder).askingOnce();
     for (Cluster.Node node : cluster.nodes()) {
       Files.writeString(
           node.folder().resolve("node.conf"),

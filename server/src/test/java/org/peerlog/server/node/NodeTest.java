@@ -58,7 +58,7 @@ class NodeTest {
     folder = scratch;
     basePort = TestMesh.freePorts(4);
     new ClusterInit(folder, List.of("acme", "smelt"), ClusterInit.loopback(2), basePort).run();
-    cluster = Cluster.read(folder);
+    cluster = Cluster.read(folder).askingOnce();
     for (int node = 0; node < 2; node++) {
       configure(node, "query.threads = 1\nhttp.threads = 1\nlinks.patience = 20s");
     }
