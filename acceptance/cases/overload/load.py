@@ -312,7 +312,7 @@ class Rig:
         return asks
 
 
-def main(case, peers=8, nodes=4, depth=8, java_options="-Xmx512m"):
+def main(case, peers=8, nodes=4, depth=8, java_options="-Xmx512m", host="127.0.0.1"):
     """Runs `case` on a new cluster. It returns what is wrong, as a list of sentences."""
     cores = sorted(os.sched_getaffinity(0))
     scratch, rig = Path(tempfile.mkdtemp(prefix="peerlog-")), None
@@ -323,7 +323,7 @@ def main(case, peers=8, nodes=4, depth=8, java_options="-Xmx512m"):
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         os.environ["PEERLOG_NO_TRAINING"] = "1"
         (scratch / "peers.txt").write_text("".join(f"p{i}\n" for i in range(peers)))
-        subprocess.run([default_launcher(), "cluster", "init", scratch / "cluster", "--peers", scratch / "peers.txt", "--nodes", str(nodes),
+        subprocess.run([default_launcher(), "cluster", "init", scratch / "cluster", "--peers", scratch / "peers.txt", "--hosts", ",".join([host] * nodes),
                         "--base-port", str(free_ports(4 * nodes))], check=True, stdout=subprocess.DEVNULL)
         os.sched_setaffinity(0, {cores[-1]})
         rig = Rig(scratch / "cluster", cores[:2], java_options)

@@ -1,13 +1,18 @@
 package org.peerlog.peer.trust;
 
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPrivateKey;
 import java.util.List;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
+import javax.net.ssl.KeyManagerFactory;
 
 /** What one node shows to others, and the authority's keys that it believes. */
 public record Credentials(
@@ -40,6 +45,24 @@ public record Credentials(
 
   public KeyPair keys() {
     return new KeyPair(certificate.getPublicKey(), key);
+  }
+
+  /** For either end of TLS. BoringSSL then parses the key once, and not for each handshake. */
+  public KeyManagerFactory keyManagers() {
+    try {
+      char[] inMemoryOnly = {};
+      // PKCS12 would stretch that password, which takes a new JVM a tenth of a second each time.
+      var store = KeyStore.getInstance("JKS");
+      store.load(null, null);
+      store.setKeyEntry("node", key, inMemoryOnly, new Certificate[] {certificate});
+      var managers =
+          new OpenSslCachingX509KeyManagerFactory(
+              KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm()));
+      managers.init(store, inMemoryOnly);
+      return managers;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("the node's key was checked when it was read", e);
+    }
   }
 
   /** A key for codes that this node alone makes and checks, derived from its private key. */

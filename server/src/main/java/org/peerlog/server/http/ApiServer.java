@@ -18,9 +18,6 @@ import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.ServerSSLOptions;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -29,10 +26,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.peer.process.Ports;
@@ -58,6 +53,9 @@ public final class ApiServer implements AutoCloseable {
   private static final int NATIVE_HANDSHAKES_PER_SECOND = 300;
 
   private static final int JDK_HANDSHAKES_PER_SECOND = 30;
+
+  /** Or a crowd would wait for seconds to be refused, beside a loop with time to spare. */
+  private static final int SAVED_HANDSHAKE_SECONDS = 7;
 
   private final HttpLimits limits;
   private final Vertx vertx;
@@ -153,13 +151,15 @@ public final class ApiServer implements AutoCloseable {
       if (isNative) {
         options.setSslEngineOptions(new OpenSSLEngineOptions());
       }
-      handshakes =
-          handshakes != null
-              ? handshakes
-              : new HandshakeQueue(
-                  limits.threads()
-                      * (isNative ? NATIVE_HANDSHAKES_PER_SECOND : JDK_HANDSHAKES_PER_SECOND),
-                  (millis, tick) -> vertx.setTimer(millis, _ -> tick.run()));
+      int perSecond =
+          limits.threads() * (isNative ? NATIVE_HANDSHAKES_PER_SECOND : JDK_HANDSHAKES_PER_SECOND);
+      if (handshakes == null) {
+        handshakes =
+            new HandshakeQueue(
+                perSecond,
+                SAVED_HANDSHAKE_SECONDS * perSecond,
+                (millis, tick) -> vertx.setTimer(millis, _ -> tick.run()));
+      }
     }
     Supplier<Deployable> oneLoop = () -> _ -> serve(options).onSuccess(opened::add);
     try {
@@ -208,25 +208,18 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private void warmUp() {
-    var requests = new AtomicInteger();
-    // All that show a token, and half of the others.
-    UnreadRefusals.Policy most =
-        (sender, _, _) -> sender != 0 || requests.incrementAndGet() % 2 == 0;
+    UnreadRefusals.Policy withTokens = (sender, _, _) -> sender != 0;
     Counter uncounted = new SimpleMeterRegistry().counter("rehearsed");
     var options = new HttpServerOptions().setHttp2ClearTextEnabled(false);
     options.setPerFrameWebSocketCompressionSupported(false);
     options.setPerMessageWebSocketCompressionSupported(false);
     HttpServer server = vertx.createHttpServer(options);
     server.connectionHandler(
-        connection -> connected(connection, options.getHttp1Config(), most, uncounted));
+        connection -> connected(connection, options.getHttp1Config(), withTokens, uncounted));
     server.requestHandler(rehearsal.router(vertx));
     try {
       join(server.listen(0, InetAddress.getLoopbackAddress().getHostAddress()));
-      if (isRestart) {
-        WarmUp.runForACrowd(server.actualPort());
-      } else {
-        WarmUp.run(server.actualPort());
-      }
+      WarmUp.run(server.actualPort());
     } catch (IOException | CompletionException e) {
       LOG.warn("The first requests may be slow, since a trial request failed: {}", e.toString());
     } finally {
@@ -273,18 +266,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static KeyCertOptions keys(Credentials credentials) {
-    try {
-      char[] inMemoryOnly = {};
-      var store = KeyStore.getInstance("PKCS12");
-      store.load(null, null);
-      store.setKeyEntry(
-          "node", credentials.key(), inMemoryOnly, new Certificate[] {credentials.certificate()});
-      var factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      factory.init(store, inMemoryOnly);
-      return KeyCertOptions.wrap(factory);
-    } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalStateException("the node's key was checked when it was read", e);
-    }
+    return KeyCertOptions.wrap(credentials.keyManagers());
   }
 
   private static void join(Future<?> future) {

@@ -14,8 +14,8 @@ import org.peerlog.server.http.format.AnswerLines;
 import org.peerlog.server.http.format.QueryRequest;
 
 /**
- * Loads the classes that an event loop needs for a query, before clients can connect. Otherwise the
- * first request keeps the loop busy for so long that those behind it can miss their deadlines.
+ * Rehearses a crowd before clients can connect. Until its code is compiled, even a refusal takes a
+ * millisecond, and the first query that is read holds up all those behind it.
  */
 final class WarmUp {
   private static final String BODY =
@@ -28,10 +28,7 @@ final class WarmUp {
       "POST /v1/peers/a/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
           .formatted(BODY.length(), BODY);
 
-  /** Enough to have the code compiled that accepts, reads and refuses. See {@link Crowd}. */
-  private static final int REFUSALS = 400;
-
-  /** On busy cores they would take many seconds, and the node's copies are needed sooner. */
+  /** On busy cores the waves would take many seconds, and the node's copies are needed sooner. */
   private static final long MOST_NANOS = 1_500_000_000;
 
   private static final byte[] REQUEST_WITH_A_TOKEN =
@@ -39,8 +36,7 @@ final class WarmUp {
 
   private static final int WAVES = 15;
   private static final int CLIENTS_IN_A_WAVE = 8;
-  private static final int REQUESTS_OF_A_CLIENT = 8;
-  private static final long MOST_NANOS_FOR_A_CROWD = 2 * MOST_NANOS;
+  private static final int REQUESTS_OF_A_CLIENT = 6;
 
   private static final int PATIENCE_MILLIS = 10_000;
 
@@ -51,23 +47,7 @@ final class WarmUp {
    */
   static void run(int port) throws IOException {
     long began = System.nanoTime();
-    for (int i = 0; i < REFUSALS && System.nanoTime() - began < MOST_NANOS; i++) {
-      try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-        socket.setSoTimeout(PATIENCE_MILLIS);
-        socket.getOutputStream().write(REQUEST.getBytes(UTF_8));
-        var _ = socket.getInputStream().readAllBytes();
-      }
-    }
-    readAQuery();
-  }
-
-  /**
-   * In place of {@link #run}, for a node whose clients are waiting. Until its code is compiled,
-   * even a refusal takes a millisecond, which is too slow for a crowd.
-   */
-  static void runForACrowd(int port) throws IOException {
-    long began = System.nanoTime();
-    for (int i = 0; i < WAVES && System.nanoTime() - began < MOST_NANOS_FOR_A_CROWD; i++) {
+    for (int i = 0; i < WAVES && System.nanoTime() - began < MOST_NANOS; i++) {
       sendWave(port);
     }
     readAQuery();
@@ -95,8 +75,12 @@ final class WarmUp {
           var _ = client.getInputStream().read(reply);
         }
       }
-      clients.getFirst().getOutputStream().write(REQUEST.getBytes(UTF_8));
-      var _ = clients.getFirst().getInputStream().readAllBytes();
+      for (Socket client : clients) {
+        client.getOutputStream().write(REQUEST.getBytes(UTF_8));
+      }
+      for (Socket client : clients) {
+        var _ = client.getInputStream().readAllBytes();
+      }
     } finally {
       for (Socket client : clients) {
         client.close();

@@ -19,10 +19,9 @@ public record Tls(SslContext client, SslContext server) {
     // The host name is not checked, because the directory names the very key.
     var client =
         SslContextBuilder.forClient()
-            .keyManager(own.key(), own.certificate())
+            .keyManager(own.keyManagers())
             .endpointIdentificationAlgorithm(null);
-    var server =
-        SslContextBuilder.forServer(own.key(), own.certificate()).clientAuth(ClientAuth.REQUIRE);
+    var server = SslContextBuilder.forServer(own.keyManagers()).clientAuth(ClientAuth.REQUIRE);
     try {
       return new Tls(build(client, own, provider), build(server, own, provider));
     } catch (SSLException e) {

@@ -15,10 +15,8 @@ import org.peerlog.datalog.fairness.Usage;
 public final class HandshakeQueue {
   private static final long TICK_MILLIS = 10;
 
-  /** An idle node saves up the handshakes of this many ticks. */
-  private static final int BURST_TICKS = 10;
-
   private final double perTick;
+  private final int burst;
 
   /** No usage is counted, since all handshakes cost the same. */
   private final FairQueue<Handshake> waiting = new FairQueue<>(new Usage(TICK_MILLIS));
@@ -29,13 +27,15 @@ public final class HandshakeQueue {
   private double allowance;
 
   /**
+   * @param burst how many an idle node saves up
    * @param later runs a task after so many milliseconds. The queue stops asking for that when the
    *     allowance is full, so a node that nobody connects to is not woken.
    */
-  public HandshakeQueue(int perSecond, BiConsumer<Long, Runnable> later) {
+  public HandshakeQueue(int perSecond, int burst, BiConsumer<Long, Runnable> later) {
+    this.burst = burst;
     this.later = later;
     perTick = perSecond * TICK_MILLIS / 1000.0;
-    allowance = BURST_TICKS * perTick;
+    allowance = burst;
   }
 
   /** Call it on the connection's event loop, where {@code start} will run too, now or later. */
@@ -51,7 +51,7 @@ public final class HandshakeQueue {
   }
 
   private synchronized void tick() {
-    allowance = Math.min(allowance + perTick, BURST_TICKS * perTick);
+    allowance = Math.min(allowance + perTick, burst);
     for (; allowance >= 1 && waiting.poll(0) instanceof Handshake next; allowance--) {
       Channel channel = next.channel;
       channel
@@ -70,7 +70,7 @@ public final class HandshakeQueue {
   }
 
   private boolean isFull() {
-    return allowance >= BURST_TICKS * perTick;
+    return allowance >= burst;
   }
 
   private synchronized boolean takeOrWait(Asker address, Handshake handshake) {

@@ -87,7 +87,7 @@ class TakingTurnsTest {
         new Connections(
             new HttpLimits(1, 1000, 1024, 1, Duration.ofMinutes(1)), new SimpleMeterRegistry());
     var ticks = new ArrayDeque<Runnable>();
-    var queue = new HandshakeQueue(200, (_, tick) -> ticks.add(tick));
+    var queue = new HandshakeQueue(200, 20, (_, tick) -> ticks.add(tick));
     assertThat(ticks).isEmpty();
     List<EmbeddedChannel> channels = new ArrayList<>();
     List<Integer> started = new ArrayList<>();
