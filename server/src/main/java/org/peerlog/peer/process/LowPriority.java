@@ -5,27 +5,16 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadFactory;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
-/**
- * The order of a node's threads on Linux, where Java's own priorities do nothing: the event loops,
- * then queries, writes and links, and then uploads and the optimizing compiler. Only root may raise
- * a priority, so the loops get theirs by lowering all the rest. See journal/overload.md.
- */
+/** Threads that give way to queries on Linux, where Java's own priorities do nothing. */
 public final class LowPriority {
-  /** Beside one busy thread of the rank above, it gets a quarter of the core. */
-  private static final int STEP = 5;
-
-  /** The main thread starts the loops, and they can do nothing during a collection. */
-  private static final Pattern FIRST_RANK = Pattern.compile("vert\\.x-|java|GC Thread|VM Thread");
+  /** Beside one busy thread it gets a quarter of the core, so a saturated node still gets done. */
+  private static final int NICENESS = 5;
 
   private static final int PRIO_PROCESS = 0;
 
@@ -55,7 +44,7 @@ public final class LowPriority {
   public static void lowerThisThread() {
     if (!Thread.currentThread().isVirtual() && System.getProperty("os.name").equals("Linux")) {
       IS_LOWERED.set(true);
-      lower(SELF, 2 * STEP);
+      lower(SELF);
     }
   }
 
@@ -63,67 +52,37 @@ public final class LowPriority {
     return IS_LOWERED.get();
   }
 
-  /** In a new JVM, C2 wants a whole core for a minute. See journal/first-seconds.md. */
-  public static void lowerOptimizingCompiler() {
-    threadIds().stream()
-        .filter(id -> isOptimizingCompiler(nameOf(id)))
-        .forEach(id -> lower(Integer.parseInt(id), STEP));
-  }
-
   /**
-   * Gives each thread its rank. Call it once the event loops run, and then now and again, since a
-   * new thread begins with the priority of the one that started it.
-   *
-   * @param ranked the threads that the last call returned
+   * In a new JVM, C2 wants a whole core for a minute. Java's own option would lower C1 too, without
+   * which code stays interpreted. See journal/first-seconds.md.
    */
-  public static Set<String> rankThreads(Set<String> ranked) {
-    Set<String> all = threadIds();
-    for (String id : all) {
-      String name = ranked.contains(id) ? null : nameOf(id);
-      if (name != null && !FIRST_RANK.matcher(name).lookingAt()) {
-        lower(Integer.parseInt(id), isOptimizingCompiler(name) ? 2 * STEP : STEP);
-      }
+  public static void lowerOptimizingCompiler() {
+    if (THREADS.toFile().list() instanceof String[] ids) {
+      Stream.of(ids)
+          .filter(LowPriority::isOptimizingCompiler)
+          .forEach(id -> lower(Integer.parseInt(id)));
     }
-    return all;
   }
 
-  private static Set<String> threadIds() {
-    return THREADS.toFile().list() instanceof String[] ids ? Set.copyOf(List.of(ids)) : Set.of();
-  }
-
-  private static boolean isOptimizingCompiler(String name) {
-    return name.startsWith("C2 Compiler");
-  }
-
-  private static String nameOf(String threadId) {
+  private static boolean isOptimizingCompiler(String threadId) {
     try {
-      return Files.readString(THREADS.resolve(threadId).resolve("comm"));
+      return Files.readString(THREADS.resolve(threadId, "comm")).startsWith("C2 Compiler");
     } catch (IOException _) {
-      return ""; // It has ended.
+      return false; // It has ended.
     }
   }
 
-  /** Never raises one, as root could. */
-  private static void lower(int threadId, int niceness) {
+  @SuppressWarnings("restricted") // The launcher enables native access, for RocksDB too.
+  private static void lower(int threadId) {
     try {
-      if ((int) Calls.GET.invokeExact(PRIO_PROCESS, threadId) < niceness) {
-        var _ = (int) Calls.SET.invokeExact(PRIO_PROCESS, threadId, niceness);
-      }
+      Linker linker = Linker.nativeLinker();
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+          .invoke(PRIO_PROCESS, threadId, NICENESS);
     } catch (Throwable e) {
       LoggerFactory.getLogger(LowPriority.class).debug("a thread keeps its priority", e);
-    }
-  }
-
-  /** Linked at their first use, which is only on Linux. */
-  private static final class Calls {
-    static final MethodHandle GET = link("getpriority", JAVA_INT, JAVA_INT);
-    static final MethodHandle SET = link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
-
-    @SuppressWarnings("restricted") // The launcher enables native access, for RocksDB too.
-    private static MethodHandle link(String name, MemoryLayout... arguments) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(
-          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
     }
   }
 }

@@ -2,13 +2,11 @@ package org.peerlog.server.node;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.config.NodeFolder;
 import org.peerlog.peer.copy.Copies;
-import org.peerlog.peer.process.LowPriority;
 import org.peerlog.server.node.query.QueryWarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +35,7 @@ final class RunningNode implements AutoCloseable {
    * @throws ConfigException if the node has stopped, and can't start again
    */
   void keepUntilClosed() {
-    Set<String> ranked = Set.of();
     while (keep()) {
-      ranked = LowPriority.rankThreads(ranked);
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
   }
