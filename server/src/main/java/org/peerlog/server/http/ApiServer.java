@@ -219,7 +219,7 @@ public final class ApiServer implements AutoCloseable {
     server.requestHandler(rehearsal.router(vertx));
     try {
       join(server.listen(0, InetAddress.getLoopbackAddress().getHostAddress()));
-      WarmUp.run(server.actualPort());
+      WarmUp.run(server.actualPort(), Duration.ofMillis(isRestart ? 3000 : 1500));
     } catch (IOException | CompletionException e) {
       LOG.warn("The first requests may be slow, since a trial request failed: {}", e.toString());
     } finally {

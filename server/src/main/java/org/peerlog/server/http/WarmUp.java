@@ -1,5 +1,6 @@
 package org.peerlog.server.http;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -28,9 +29,6 @@ final class WarmUp {
       "POST /v1/peers/a/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
           .formatted(BODY.length(), BODY);
 
-  /** On busy cores the waves would take many seconds, and the node's copies are needed sooner. */
-  private static final long MOST_NANOS = 1_500_000_000;
-
   private static final byte[] REQUEST_WITH_A_TOKEN =
       REQUEST.replace("Connection: close", "Authorization: Bearer a").getBytes(UTF_8);
 
@@ -44,10 +42,11 @@ final class WarmUp {
 
   /**
    * @param port on the loopback address
+   * @param limit on busy cores it would take many seconds, and the node's copies are needed sooner
    */
-  static void run(int port) throws IOException {
+  static void run(int port, Duration limit) throws IOException {
     long began = System.nanoTime();
-    for (int i = 0; i < WAVES && System.nanoTime() - began < MOST_NANOS; i++) {
+    for (int i = 0; i < WAVES && System.nanoTime() - began < limit.toNanos(); i++) {
       sendWave(port);
     }
     readAQuery();

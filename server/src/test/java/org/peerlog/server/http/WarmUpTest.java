@@ -1,5 +1,6 @@
 package org.peerlog.server.http;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,10 +19,10 @@ class WarmUpTest {
 
   /** It counts connections and not time, so a busy machine can't make it fail. */
   @Test
-  void aSlowRehearsalStopsAfterASecondAndAHalf() throws IOException {
+  void aSlowRehearsalStopsAtItsLimit() throws IOException {
     try (var server = new ServerSocket(0, CLIENTS_IN_A_WAVE, InetAddress.getLoopbackAddress())) {
       Thread.ofPlatform().daemon().start(() -> replySlowly(server));
-      WarmUp.run(server.getLocalPort());
+      WarmUp.run(server.getLocalPort(), Duration.ofMillis(LIMIT_MILLIS));
     }
 
     assertThat(connections).hasValueBetween(1, CLIENTS_IN_A_WAVE * LIMIT_MILLIS / REPLY_MILLIS);

@@ -1,0 +1,1 @@
+# Overload: booking, one order, or seniority
