@@ -1,6 +1,7 @@
 package org.peerlog.supply.form;
 
 import java.util.BitSet;
+import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Value;
@@ -29,6 +30,14 @@ final class Tally {
     if (!isSound || claimed > 0) {
       expected.set(group, isSound ? (int) claimed : CONFLICTING);
     }
+  }
+
+  /** As {@link #expect}, for a count of 0. */
+  void expectNone(int group) {
+    if (counted.get(group)) {
+      expected.set(group, CONFLICTING);
+    }
+    counted.set(group);
   }
 
   boolean hasCount(int group) {

@@ -2,7 +2,6 @@ package org.peerlog.datalog.engine.api;
 
 import java.time.Duration;
 import java.util.concurrent.CompletionStage;
-import org.peerlog.datalog.value.RowBlock;
 
 /** Where a node takes questions. Any thread may call; nothing blocks. */
 public interface Queries {
@@ -49,11 +48,6 @@ public interface Queries {
    */
   interface Client extends AnswerListener {
     void confirmed();
-
-    /** As {@link #rows}, but they are valid only during the call. */
-    default void block(RowBlock rows) {
-      rows(rows.toList());
-    }
 
     /** False once it may have had a part of the answer. */
     default boolean mayBeRefused() {
