@@ -1,6 +1,5 @@
 package org.peerlog.simulation;
 
-import org.peerlog.simulation.workload.AuditMix;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.time.Duration;
@@ -13,6 +12,7 @@ import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.simulation.LoadedAudit.Fate;
 import org.peerlog.simulation.LoadedCluster.Conditions;
+import org.peerlog.simulation.workload.AuditMix;
 import org.peerlog.simulation.workload.AuditMix.Subject;
 
 /**
