@@ -267,7 +267,7 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
           long due = cluster.scheduler.now() + LoadedCluster.DEADLINE.toNanos();
           return askPatiently(cluster, () -> cluster.ask(origin, token, subject), due, tries);
         });
-    cluster.pass(LoadedCluster.DEADLINE.toSeconds());
+    cluster.pass(LoadedCluster.DEADLINE.toSeconds() + 1.0);
     return outcome(cluster, tries);
   }
 
