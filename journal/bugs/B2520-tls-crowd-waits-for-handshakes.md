@@ -14,5 +14,5 @@ Handshakes were paced at 300 a second, and an idle node saved up only 30. A hand
 
 ## Fix
 
-An idle node saves up 2,100. A lasting flood has the same share as before. No reply was then overdue, and at a warm node no refusal took a second.
+An idle node saves up 2,100. A lasting flood has the same share as before. No reply was then overdue, and at a warm node no refusal took a second in 10 crowds of 12.
 In a JVM's first crowd most refusals still do, which is [B109](B109-admitted-queries-miss.md). [The note on overload](../overload.md) has what else was tried.
