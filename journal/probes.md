@@ -47,7 +47,7 @@ The stand-in gives each node the work of 8 billion facts at 25 µs a step, and i
 
 These are from before [visits](one-walk.md) replaced sites. With visits the first row was 385 / 510 / 673, for 1,000 audits.
 
-**What it costs.** A round takes 0.6 million steps and 8 MB for each 20 million facts, so about 240 million steps and 3 GB at full size. Mapping the loops of one programme takes about 30 MB more.
+**What it costs.** A round takes 0.6 million steps and 8 MB for each 20 million facts, so about 240 million steps and 3 GB at full size. Mapping the loops of one programme takes about 18 MB more.
 Once all is known, a node with no writes sends nothing for twelve hours (`ProbesTest`). A day has one round and two renewals. With 250 writes a second, probes took 3 frames and 180 bytes a second at each node.
 
 **On real nodes** (4 nodes on 4 cores of a busy machine, 400 peers, 19 million facts, a third with rules of their own, seed 31), the links were at 99.3% of their last count 40 s after the load, and level at 80 s.
