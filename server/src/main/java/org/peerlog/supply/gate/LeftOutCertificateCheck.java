@@ -55,7 +55,7 @@ final class LeftOutCertificateCheck implements GateCheck {
   @Override
   public void check(Proposal write, LoadNotes notes) {
     boolean keeps = isKeptIn(write.before) && isKeptIn(write.after);
-    if (keeps && write.before.all(KEPT).next()) {
+    if (keeps && write.before.hasRows(KEPT)) {
       if (write.request.sections().stream().anyMatch(LeftOutCertificateCheck::replacesRegister)) {
         forEachKept(write, row -> write.history.remove(KEPT, row));
       } else if (write.touched.isEveryPart()) {
@@ -68,7 +68,7 @@ final class LeftOutCertificateCheck implements GateCheck {
         write.touched.forEachAdded(
             part ->
                 write.before.forEach(KEPT, 0, part, kept -> checkKept(write, kept.row(), notes)));
-        if (write.staged.changes(StandardTables.PART) && write.after.all(SITE_CERTIFICATE).next()) {
+        if (write.staged.changes(StandardTables.PART) && write.after.hasRows(SITE_CERTIFICATE)) {
           forEachRespelt(
               write,
               keptNearAdded(write),

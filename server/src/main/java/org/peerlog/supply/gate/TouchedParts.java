@@ -1,5 +1,6 @@
 package org.peerlog.supply.gate;
 
+import static java.util.Objects.requireNonNull;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.OUTSIDE;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
@@ -21,6 +22,7 @@ import org.peerlog.supply.feed.Spelling;
 final class TouchedParts {
   private final Proposal write;
   private @Nullable RowSorter besideRevoked;
+  private Set<String> readForIt = Set.of();
 
   TouchedParts(Proposal write) {
     this.write = write;
@@ -65,7 +67,7 @@ final class TouchedParts {
 
   /** All that could have a certificate after the write. */
   void searchKnown(Predicate<String> mayBegin, Consumer<Value> action) {
-    boolean mayVouch = write.after.all(SITE_CERTIFICATE).next() && write.after.all(OUTSIDE).next();
+    boolean mayVouch = write.after.hasRows(SITE_CERTIFICATE) && write.after.hasRows(OUTSIDE);
     Set<String> leftOut = mayVouch ? Set.of(REVOKED) : Set.of(REVOKED, BOM);
     for (AuditInputs.Input input : inputs()) {
       if (input.column() != AuditInputs.ANY_PART && !leftOut.contains(input.relation())) {
@@ -90,9 +92,10 @@ final class TouchedParts {
    */
   RowCursor besideRevoked() {
     if (besideRevoked == null) {
-      besideRevoked = besideRevoked(isEveryPart());
+      readForIt = write.staged.readsOf(() -> besideRevoked = besideRevoked(isEveryPart()));
     }
-    return besideRevoked.sorted();
+    write.staged.noteReads(readForIt);
+    return requireNonNull(besideRevoked).sorted();
   }
 
   RowSorter besideRevoked(boolean isEveryPart) {
@@ -112,7 +115,7 @@ final class TouchedParts {
   }
 
   private boolean hasStoredRevocations() {
-    return write.staged.changes(REVOKED) || write.before.all(REVOKED).next();
+    return write.staged.changes(REVOKED) || write.before.hasRows(REVOKED);
   }
 
   private void searchRevoked(
