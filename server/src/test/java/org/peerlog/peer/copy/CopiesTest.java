@@ -20,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -87,6 +88,17 @@ class CopiesTest {
       assertThat(copy.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
       assertThat(facts(copy, new Pin.AsOf(3))).isEqualTo(range(0, 2));
     }
+  }
+
+  @Test
+  void theReplicaHearsThatALoadIsComing() {
+    var expected = new AtomicInteger();
+    rack.standIn = store -> Rack.before("expectLoad", expected::incrementAndGet, store);
+    rack.stop(1);
+    rack.start(1, folder.resolve("n1"));
+    rack.awaitPaired();
+    rack.copy(0, ACME).expectLoad();
+    assertThat(expected).hasValue(1);
   }
 
   @Test

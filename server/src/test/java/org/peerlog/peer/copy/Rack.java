@@ -122,12 +122,16 @@ final class Rack implements AutoCloseable {
 
   /** A {@link #standIn} that does something before each append of entries. */
   static Store beforeAppends(Executable action, Store store) {
+    return before("append", action, store);
+  }
+
+  static Store before(String call, Executable action, Store store) {
     return (Store)
         Proxy.newProxyInstance(
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (self, method, arguments) -> {
-              if (method.getName().equals("append")) {
+              if (method.getName().equals(call)) {
                 action.execute();
               }
               return method.getName().equals("equals")

@@ -530,7 +530,7 @@ final class RocksStore implements Store {
 
   @Override
   public void expectLoad() {
-    reads.noteLoad();
+    state.hashIndexes().expectLoad();
   }
 
   void buildHashIndexesAhead(long nowNanos, long leastBytes) {

@@ -64,6 +64,7 @@ final class HashIndexWriter {
 
   private final long id = new SecureRandom().nextLong();
   private final Database database;
+  private final Runnable pause;
   private final Path folder;
   private final FileChannel spill;
   private final Partition[] partitions;
@@ -72,9 +73,11 @@ final class HashIndexWriter {
   private long totalBytes;
   private long spilledBytes;
 
-  private HashIndexWriter(Database database, Path folder, long storedBytes, int partitionCount)
+  private HashIndexWriter(
+      Database database, Path folder, long storedBytes, int partitionCount, Runnable pause)
       throws IOException {
     this.database = database;
+    this.pause = pause;
     this.folder = Files.createDirectories(folder);
     this.partitions = new Partition[partitionCount];
     Arrays.setAll(partitions, _ -> new Partition());
@@ -88,6 +91,7 @@ final class HashIndexWriter {
    *
    * @param storedBytes about how large the indexes are in the database
    * @param directoryBytes how large the directory should be at most
+   * @param pause is run after every few megabytes, and may throw to end the work
    */
   static HashIndexLayout write(
       Database database,
@@ -95,12 +99,13 @@ final class HashIndexWriter {
       long version,
       long storedBytes,
       Path folder,
-      long directoryBytes)
+      long directoryBytes,
+      Runnable pause)
       throws IOException {
     int partitions = Math.clamp(storedBytes / PARTITION_BYTES, 1, MOST_PARTITIONS);
     while (true) {
       try {
-        return new HashIndexWriter(database, folder, storedBytes, partitions)
+        return new HashIndexWriter(database, folder, storedBytes, partitions, pause)
             .write(indexes, version, storedBytes, directoryBytes);
       } catch (PartitionFullException e) {
         if (partitions == MOST_PARTITIONS) {
@@ -149,6 +154,7 @@ final class HashIndexWriter {
   }
 
   private void spillAll() throws IOException {
+    pause.run();
     checkRoom(totalBytes - spilledBytes);
     for (Partition partition : partitions) {
       ByteWriter piece = partition.buffer;
@@ -173,6 +179,7 @@ final class HashIndexWriter {
     var bytes = new ByteWriter(256);
     for (int first = 0; first < bins; first += binsInPartition) {
       database.checkOpen();
+      pause.run();
       byte[] items = readBack(partitions[first / binsInPartition]);
       long[] sorted = sort(items);
       directory.clear();

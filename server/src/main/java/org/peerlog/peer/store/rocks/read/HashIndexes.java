@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -41,6 +43,9 @@ public final class HashIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(HashIndexes.class);
   private static final long WORTH_LOGGING_BYTES = 32 << 20;
 
+  /** Loads that go on for longer no longer put off the large files that queries call for. */
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(30);
+
   private final ReadResources node;
   private final Database database;
   private final Path folder;
@@ -58,6 +63,11 @@ public final class HashIndexes {
 
   /** True at first, since the database may have come from a partner or a backup. */
   private volatile boolean mayLackFiles = true;
+
+  private volatile long lastLoadNanos = System.nanoTime() - 2 * ReadResources.LULL.toNanos();
+
+  /** Of the loads that have come with no lull between them. */
+  private volatile long loadsBeganNanos;
 
   /**
    * Opens the files that the database lists, and deletes the rest of the folder.
@@ -133,8 +143,22 @@ public final class HashIndexes {
 
   /** A load has added facts that no file has, and may have worn some out. */
   public void wroteMuch() {
-    node.noteLoad();
+    expectLoad();
     mayLackFiles = true;
+  }
+
+  /** A load of this copy is being read, checked or saved. */
+  public void expectLoad() {
+    long now = System.nanoTime();
+    if (!isLoading(now)) {
+      loadsBeganNanos = now;
+    }
+    lastLoadNanos = now;
+    node.noteLoad();
+  }
+
+  private boolean isLoading(long nowNanos) {
+    return nowNanos - lastLoadNanos <= ReadResources.LULL.toNanos();
   }
 
   /**
@@ -154,17 +178,30 @@ public final class HashIndexes {
   }
 
   private boolean chooseAhead(long leastBytes) {
-    Set<Integer> live = new HashSet<>();
+    Set<Integer> wanted = lacking();
+    return IndexPolicy.sum(wanted, this::storedBytes) >= leastBytes
+        && buildLater(widen(wanted), /* isAhead= */ true);
+  }
+
+  private Set<Integer> lacking() {
     Set<Integer> wanted = new HashSet<>();
     for (StoredIndex index : indexesAt.apply(feed.lastVersion())) {
-      live.add(index.id());
       if (fileOf(index) == null) {
         wanted.add(index.id());
       }
     }
     layouts().stream().filter(this::isWornOut).forEach(file -> wanted.addAll(file.indexes()));
-    return IndexPolicy.sum(wanted, this::storedBytes) >= leastBytes
-        && buildLater(IndexPolicy.widen(wanted, live, layouts(), this::storedBytes));
+    return wanted;
+  }
+
+  private Set<Integer> widen(Set<Integer> chosen) {
+    return IndexPolicy.widen(chosen, live(), layouts(), this::storedBytes);
+  }
+
+  private Set<Integer> live() {
+    return indexesAt.apply(feed.lastVersion()).stream()
+        .map(StoredIndex::id)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -188,21 +225,32 @@ public final class HashIndexes {
   }
 
   private boolean choose() {
-    Set<Integer> live =
-        indexesAt.apply(feed.lastVersion()).stream()
-            .map(StoredIndex::id)
-            .collect(Collectors.toSet());
+    Set<Integer> live = live();
     delete(file -> Collections.disjoint(file.layout().indexes(), live));
-    return buildLater(policy.choose(live, layouts(), this::isWornOut, this::storedBytes));
+    Set<Integer> chosen = policy.choose(live, layouts(), this::isWornOut, this::storedBytes);
+    if (mayLackFiles
+        && IndexPolicy.sum(chosen, this::storedBytes) > ReadResources.SMALL_BUILD_BYTES) {
+      long now = System.nanoTime();
+      if (isLoading(now) && now - loadsBeganNanos < LONGEST_WAIT.toNanos()) {
+        return false;
+      }
+      chosen.addAll(lacking()); // Or the file that is built ahead would soon replace this one.
+      chosen = widen(chosen);
+    }
+    return buildLater(chosen, /* isAhead= */ false);
   }
 
-  private boolean buildLater(Set<Integer> chosen) {
+  private boolean buildLater(Set<Integer> chosen, boolean isAhead) {
     if (!chosen.isEmpty()) {
       long bytes = IndexPolicy.sum(chosen, this::storedBytes);
       inBackground(
           bytes,
           () -> {
-            policy.tried(chosen, !build(chosen, bytes));
+            try {
+              policy.tried(chosen, !build(chosen, bytes, isAhead));
+            } catch (CancellationException _) {
+              return false;
+            }
             return choose();
           });
     }
@@ -221,14 +269,26 @@ public final class HashIndexes {
     return indexesAt.apply(version).stream().filter(index -> ids.contains(index.id())).toList();
   }
 
-  /** Returns whether that has given a file that will last. */
-  private boolean build(Set<Integer> ids, long storedBytes) {
+  /**
+   * Returns whether that has given a file that will last.
+   *
+   * @throws CancellationException if it is ahead of need, and a load has spoilt it and will call
+   *     for another
+   */
+  private boolean build(Set<Integer> ids, long storedBytes, boolean isAhead) {
     long start = System.nanoTime();
     long version = feed.lastVersion();
+    List<StoredIndex> indexes = indexes(ids, version);
+    Runnable pause =
+        () -> {
+          if (isAhead && mayLackFiles && feed.willSoonForget(version, indexes)) {
+            throw new CancellationException();
+          }
+        };
     try {
       HashIndexLayout layout =
           HashIndexWriter.write(
-              database, indexes(ids, version), version, storedBytes, folder, node.directoryBytes());
+              database, indexes, version, storedBytes, folder, node.directoryBytes(), pause);
       delete(old -> !Collections.disjoint(old.layout().indexes(), ids));
       if (!(open(layout) instanceof HashIndex file) || !load(file)) {
         return false;

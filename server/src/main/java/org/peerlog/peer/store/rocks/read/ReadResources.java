@@ -17,7 +17,7 @@ public final class ReadResources implements AutoCloseable {
   public static final long SMALL_BUILD_BYTES = 32 << 20;
 
   /** Loads often come in a row, and each would spoil a file that was built after the last. */
-  private static final Duration LULL = Duration.ofSeconds(10);
+  static final Duration LULL = Duration.ofSeconds(10);
 
   private final StoreSettings settings;
   private final IntSupplier openCopies;
@@ -52,7 +52,7 @@ public final class ReadResources implements AutoCloseable {
     return 1 + settings.memoryBytes() / 8 / Math.max(1, openCopies.getAsInt());
   }
 
-  public void noteLoad() {
+  void noteLoad() {
     lastLoadNanos = System.nanoTime();
   }
 

@@ -70,7 +70,7 @@ class ReadLimitsTest {
       assertThatThrownBy(
               () ->
                   HashIndexWriter.write(
-                      database, closingBeforeTheSecond, 1, 16 << 20, hashed, 1024))
+                      database, closingBeforeTheSecond, 1, 16 << 20, hashed, 1024, () -> {}))
           .isInstanceOf(StoreFailedException.class);
     }
     assertThat(hashed).isEmptyDirectory();
