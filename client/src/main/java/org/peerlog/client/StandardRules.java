@@ -34,7 +34,13 @@ public final class StandardRules {
           "former_certificate",
           "former_number",
           "left_out_certificate",
-          "stray_assembly");
+          "stray_assembly",
+          "lot_input",
+          "lot_spelling",
+          "shipment",
+          "notice",
+          "declaration",
+          "restricted");
 
   private StandardRules() {}
 

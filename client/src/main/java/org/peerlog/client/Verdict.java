@@ -87,6 +87,13 @@ public record Verdict(
     return Collections.unmodifiableMap(times);
   }
 
+  /** For a screen: by declared value, how many parts have it. Otherwise empty. */
+  public Map<String, Long> values() {
+    Map<String, Long> values = new TreeMap<>();
+    json.path("values").forEachEntry((value, count) -> values.put(value, count.asLong()));
+    return values;
+  }
+
   /** The members whose products a form looked through. Empty for any other answer. */
   public List<String> covers() {
     return json.path("covers").valueStream().map(JsonNode::asText).toList();

@@ -141,7 +141,7 @@ public final class Functions {
   /**
    * @param second ignored by a function of one argument
    */
-  static Value apply(Expression.Function function, Value first, Value second) {
+  public static Value apply(Expression.Function function, Value first, Value second) {
     if (function == Expression.Function.TEXT && first instanceof Text && SizeLimits.fits(first)) {
       return first;
     }

@@ -16,7 +16,17 @@ import org.peerlog.datalog.value.Value;
 /** Finds part numbers and other names that were damaged on their way into a file. */
 public final class Identifiers {
   private static final Set<String> COLUMNS =
-      Set.of("id", "assembly", "part", "supplier", "standard", "name", "holder", "maker", "member");
+      Set.of(
+          "id",
+          "assembly",
+          "part",
+          "supplier",
+          "standard",
+          "name",
+          "holder",
+          "maker",
+          "member",
+          "input");
 
   /**
    * White space and what else can't be seen, such as a no-break space or a byte order mark. The

@@ -3,6 +3,7 @@ package org.peerlog.supply.form;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Missing;
@@ -63,6 +64,11 @@ public interface Findings extends Summary {
   /** A row's note, without the words that say which of several lists of products it has. */
   static String noteOfWhole(String note) {
     return LIST_NUMBER.matcher(note).replaceFirst("");
+  }
+
+  /** For a screen: by declared value, how many parts have it. */
+  default @Nullable SortedMap<String, Long> values() {
+    return null;
   }
 
   /** The members whose products were looked through, in order. */

@@ -9,6 +9,7 @@ import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
@@ -56,6 +57,11 @@ public interface Form {
   default boolean fits(Program program) {
     return !StandardRelease.isTooOldForForms(program);
   }
+
+  /**
+   * @throws IllegalArgumentException if the asked peer's facts leave the form no meaning
+   */
+  default void check(Snapshot origin) {}
 
   default String name() {
     return saved().name();

@@ -13,6 +13,9 @@ final class FormKinds {
   }
 
   private static Form byFields(SavedQuery saved) {
+    if (saved.has("trace")) {
+      return new TraceForm(saved);
+    }
     if (saved.has("judge") && saved.has("recall")) {
       return new WhereUsedForm(saved);
     }

@@ -95,6 +95,10 @@ final class Products {
     return some.stream().mapToObj(place -> names[place]).toList();
   }
 
+  static List<Text> listsOf(List<Value> products) {
+    return lists(products.stream().map(Products::listed).toList());
+  }
+
   /** The names with commas between, in as few texts as hold them, and at least one. */
   static List<Text> lists(List<byte[]> some) {
     Fuel.spend(some.size(), 0);

@@ -58,8 +58,15 @@ public final class SavedQuery {
             .findFirst()
             .orElseThrow(() -> invalid("is not among this node's saved queries"));
     List<String> parameters = fields.path("parameters").findValuesAsText("name");
-    if (!values.keySet().containsAll(parameters)
-        || values.size() != fields.path("parameters").size()) {
+    boolean lacksOne =
+        fields
+            .path("parameters")
+            .valueStream()
+            .anyMatch(
+                each ->
+                    !gives(each.path("name").asText())
+                        && !(has("trace") && each.path("optional").asBoolean()));
+    if (lacksOne || !parameters.containsAll(values.keySet())) {
       throw invalid("takes the parameters " + parameters);
     }
     values.keySet().forEach(this::value); // Checks those that the query does not use.
@@ -106,6 +113,10 @@ public final class SavedQuery {
 
   boolean has(String field) {
     return fields.has(field);
+  }
+
+  boolean gives(String parameter) {
+    return values.containsKey(parameter);
   }
 
   MemberNames isMember() {

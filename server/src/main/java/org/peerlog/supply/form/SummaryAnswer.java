@@ -253,7 +253,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
 
     Verdict.Judged of(Findings form) {
       long expiring = form.columns().contains(Findings.DAYS_LEFT) ? passed + accepted : 0;
-      return new FindingCounts(findings, accepted, expiring, form.covers());
+      return new FindingCounts(findings, accepted, expiring, form.covers(), form.values());
     }
   }
 

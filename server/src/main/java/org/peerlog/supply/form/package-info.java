@@ -29,6 +29,8 @@
  *   <li>{@code recall}: With {@code roots}: the rows are the roots that contain the part that the
  *       parameters {@code part} and {@code maker} name, or might. {@code covers} names a relation
  *       whose rows are the members covered.
+ *   <li>{@code trace}: {@code recalls} or {@code screen}, in place of {@code query}. Only such a
+ *       form's parameters may be {@code optional}.
  *   <li>{@code empty}: What to say of a complete answer with no rows.
  *   <li>{@code totals}: The rows begin with an assembly, its maker, a part, its maker and a
  *       quantity, and may have more columns. If one of those is called {@code Supplier} and differs

@@ -37,7 +37,10 @@ public final class SlipGate {
           new SupplierCheck(),
           new UnknownSupplierCheck(),
           new StandardNameCheck(),
-          new WaiverCheck());
+          new WaiverCheck(),
+          TraceChecks.ROWS,
+          TraceChecks.NAMES,
+          TraceChecks.NOTICES);
 
   private SlipGate() {}
 

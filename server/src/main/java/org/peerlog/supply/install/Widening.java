@@ -18,6 +18,7 @@ import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.supply.rules.StandardRelease;
+import org.peerlog.supply.rules.TraceRules;
 
 /** Finds the relations of a new program that let more be read than the installed one does. */
 public final class Widening {
@@ -57,6 +58,13 @@ public final class Widening {
     }
     if (StandardRelease.storesUnits(next)) { // The forms show these to whoever reads a bill.
       for (String shown : List.of(StandardRelease.UNITS, "bill_unit", StandardRelease.DIVISORS)) {
+        consequences
+            .computeIfAbsent(gainOf(shown), _ -> new ArrayList<>())
+            .add(gainOf("component"));
+      }
+    }
+    if (TraceRules.areIn(next)) {
+      for (String shown : List.of("lot_input", "notice", "declaration")) {
         consequences
             .computeIfAbsent(gainOf(shown), _ -> new ArrayList<>())
             .add(gainOf("component"));
@@ -196,7 +204,7 @@ public final class Widening {
 
   private void narrow(Effect effect, Export readers) {
     if (!readers.includes(audienceOf(effect))) {
-      audiences.put(effect, intersection(audienceOf(effect), readers));
+      audiences.put(effect, audienceOf(effect).intersection(readers));
       narrowed.add(effect);
     }
   }
@@ -211,14 +219,5 @@ public final class Widening {
 
   private static Effect lossOf(String relation) {
     return new Effect(relation, /* isGain= */ false);
-  }
-
-  private static Export intersection(Export one, Export other) {
-    if (one instanceof Export.To(var ours) && other instanceof Export.To(var theirs)) {
-      var both = new HashSet<>(ours);
-      both.retainAll(theirs);
-      return new Export.To(both);
-    }
-    return one.includes(other) ? other : one;
   }
 }

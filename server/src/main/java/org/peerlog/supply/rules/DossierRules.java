@@ -249,7 +249,7 @@ final class DossierRules {
         : null;
   }
 
-  private static Rule packing(Rule rule) {
+  static Rule packing(Rule rule) {
     return new Rule(rule.head(), rule.body().stream().map(DossierRules::packing).toList());
   }
 

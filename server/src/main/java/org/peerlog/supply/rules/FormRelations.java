@@ -21,7 +21,8 @@ import org.peerlog.datalog.memory.Fuel;
  * The relations that every peer offers to the forms, whatever its rules are. They are derived from
  * those rules when one is first called. A rule can't name its own peer's without an {@code @}.
  *
- * <p>They come in two sets. The twins are about as large as the rules, and most audits need none.
+ * <p>They come in three sets. The twins are about as large as the rules, and most audits need
+ * neither those nor the traces.
  */
 public final class FormRelations implements ProgramExtension {
   private static final String PREFIX = "form__";
@@ -72,6 +73,8 @@ public final class FormRelations implements ProgramExtension {
 
   private record Twins(Derived set) {}
 
+  private record Traces(Derived set) {}
+
   @Override
   public @Nullable Group groupOf(Program written, String name) {
     return mayHave(name) ? of(written, name) : null;
@@ -103,6 +106,9 @@ public final class FormRelations implements ProgramExtension {
     if (isOfTwins(name) && name.length() > ON_DAY.length()) {
       return List.of(name.substring(ON_DAY.length()));
     }
+    if (TraceRules.SHOWN.get(name) instanceof List<String> shown) {
+      return shown;
+    }
     return DossierRules.SHOWN.getOrDefault(
         name, List.of(name.equals(IS_DATED) ? "accepted" : name));
   }
@@ -115,7 +121,7 @@ public final class FormRelations implements ProgramExtension {
       case DossierRules.OUTLOOK -> List.of(6, 3, 1);
       case PREFIX + "bill" -> List.of(1, 4);
       case PREFIX + "evidence" -> List.of(6);
-      default -> List.of();
+      default -> TraceRules.PACK_WIDTHS.getOrDefault(name, List.of());
     };
   }
 
@@ -148,6 +154,9 @@ public final class FormRelations implements ProgramExtension {
 
   /** The set that has the relation of that name, if any does. */
   private static Derived of(Program written, String name) {
+    if (TraceRules.derives(name)) {
+      return attached(written, Traces.class, FormRelations::traces).set;
+    }
     return isOfTwins(name)
         ? attached(written, Twins.class, FormRelations::twins).set
         : attached(written, Derived.class, FormRelations::others);
@@ -176,7 +185,13 @@ public final class FormRelations implements ProgramExtension {
 
   private static Twins twins(Program written) {
     List<Relation> twins = new DatedRules(written).twins();
-    return new Twins(new Derived(written, twins.stream(), DossierRules.mostRelations() + 1));
+    int skipped = DossierRules.mostRelations() + 1 + TraceRules.mostRelations();
+    return new Twins(new Derived(written, twins.stream(), skipped));
+  }
+
+  private static Traces traces(Program written) {
+    return new Traces(
+        new Derived(written, TraceRules.of(written).stream(), DossierRules.mostRelations() + 1));
   }
 
   private static Derived others(Program written) {

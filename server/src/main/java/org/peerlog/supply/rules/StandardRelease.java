@@ -54,9 +54,12 @@ public final class StandardRelease {
       return Optional.empty();
     }
     if (program.relation("catalogue") != null) {
-      return program.relation("site_ends") != null
+      if (program.relation("site_ends") == null) {
+        return outdated(", and a revoked part can pass on its site's certificate");
+      }
+      return program.relation("lot_spelling") != null
           ? Optional.empty()
-          : outdated(", and a revoked part can pass on its site's certificate");
+          : outdated(", so its parts are unknown to recalls and screening");
     }
     boolean isOpen =
         program.relation("uses") instanceof Relation uses && uses.export() instanceof Export.Public;

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.ast.Declaration;
@@ -59,6 +60,16 @@ final class PartNumbers {
   /** Whether a stored bill of the peer's has that part from that supplier. */
   static boolean buys(Snapshot peer, Value part, Value supplier) {
     return suppliersOf(peer, part).contains(supplier);
+  }
+
+  /** Whether it has a part, and a lot of it if a second value names one. */
+  static boolean has(Snapshot peer, Value[] key) {
+    if (key.length == 1 || key[1].equals(Value.of("*"))) {
+      return has(peer, key[0]);
+    }
+    return Stream.of("lot_input", "lot_spelling")
+        .flatMap(table -> indexes(peer, table).stream().limit(1))
+        .anyMatch(index -> index.columns().size() > 1 && peer.read(index, key).rows() > 0);
   }
 
   /**

@@ -2,17 +2,21 @@ package org.peerlog.supply.sweep;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.BindingMeter;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.plan.Adornment;
 import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.rules.TraceRules;
 
 /**
- * Stops a <i>sweep</i>: a member that tries part numbers in bulk, to find the bills behind them.
+ * Stops a <i>sweep</i>: a member that tries part numbers or lots in bulk, to find the bills behind
+ * them.
  *
  * <p>Invariant: a number that came from a bill is neither counted nor refused. It is one that an
  * audit's walk has reached, that another member's rule has asked about in this query, or that is
@@ -45,6 +49,18 @@ public final class SweepGuard implements BindingMeter {
     return PartNumbers.guards(callee, goal);
   }
 
+  /** A part's number, and its lot if the goal names one. */
+  @Override
+  public Row keyOf(Goal goal, Row binding) {
+    Adornment given = goal.adornment();
+    int lot = TraceRules.lotColumn(goal.relation());
+    if (lot < 0 || lot >= given.arity() || !given.isGiven(lot)) {
+      return binding.columns(0, 1);
+    }
+    int place = (int) IntStream.range(0, lot).filter(given::isGiven).count();
+    return binding.columns(0, 1).concat(binding.columns(place, 1));
+  }
+
   @Override
   public @Nullable String charge(Peer caller, Peer maker, Snapshot facts, Row number) {
     long key = (long) maker.id() << Integer.SIZE | Integer.toUnsignedLong(number.hashCode());
@@ -57,7 +73,7 @@ public final class SweepGuard implements BindingMeter {
           + " has asked it for too many part numbers that it does not have. For a day, it"
           + " answers only for the parts that an audit reaches through bills";
     }
-    if (PartNumbers.has(facts, number.reader().getValue())) {
+    if (PartNumbers.has(facts, number.values())) {
       return null;
     }
     if (isOrigins) {

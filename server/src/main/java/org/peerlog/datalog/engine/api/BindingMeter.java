@@ -9,8 +9,8 @@ import org.peerlog.datalog.value.Row;
 
 /**
  * Lets an application charge a caller for the values that it asks about, and so refuse one that
- * guesses in bulk. A binding's <i>key</i> is its first value. One meter serves one attempt at one
- * node, and must not block. Each default leaves all calls free.
+ * guesses in bulk. A binding's <i>key</i> is what may be guessed. One meter serves one attempt at
+ * one node, and must not block. Each default leaves all calls free.
  *
  * <p>Invariant: a key that the query's walk has reached, or that the origin has vouched for, is not
  * charged.
@@ -25,6 +25,10 @@ public interface BindingMeter {
   /** Whether calls of that goal are charged at the peer whose snapshot this is. */
   default boolean charges(Snapshot callee, Goal goal) {
     return false;
+  }
+
+  default Row keyOf(Goal goal, Row binding) {
+    return binding.columns(0, 1);
   }
 
   /** Why the call is denied, or null if it may go on. */

@@ -49,7 +49,7 @@ final class Charges {
         isOffer
             ? requireNonNull(header.address().continuation()).binding().apply(row, new Row())
             : row;
-    Row key = binding.columns(0, 1);
+    Row key = meter.keyOf(header.goal(), binding);
     if (hashOf(callee, key) == vouchedFor || visits.hasReached(callee, key)) {
       return null;
     }

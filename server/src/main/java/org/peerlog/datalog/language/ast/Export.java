@@ -1,5 +1,6 @@
 package org.peerlog.datalog.language.ast;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -53,5 +54,15 @@ public sealed interface Export {
 
   private static boolean lists(Set<Text> peers, Text peer, Text exporter) {
     return peers.contains(peer) || (peer.equals(exporter) && peers.contains(SELF));
+  }
+
+  /** Those whom both allow. */
+  default Export intersection(Export other) {
+    if (this instanceof To(var ours) && other instanceof To(var theirs)) {
+      var both = new HashSet<>(ours);
+      both.retainAll(theirs);
+      return new To(both);
+    }
+    return includes(other) ? other : this;
   }
 }

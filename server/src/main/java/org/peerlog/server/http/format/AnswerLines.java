@@ -295,6 +295,13 @@ public final class AnswerLines {
       json.writeFieldName("covers");
       json.writeArray(judged.covers().toArray(String[]::new), 0, judged.covers().size());
     }
+    if (judged.values() instanceof Map<String, Long> values) {
+      json.writeObjectFieldStart("values");
+      for (var value : values.entrySet()) {
+        json.writeNumberField(value.getKey(), value.getValue());
+      }
+      json.writeEndObject();
+    }
   }
 
   private void versions(Map<String, Long> versions) throws IOException {

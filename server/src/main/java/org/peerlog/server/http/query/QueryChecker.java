@@ -175,6 +175,13 @@ public final class QueryChecker {
           "the standard rules of %s are older than 0.3.0, so the form `%s` could miss a finding; its owner must run `peerlog rules upgrade`"
               .formatted(call.peer().name(), form.name()));
     }
+    if (request.form() instanceof Form form) {
+      try {
+        form.check(snapshot);
+      } catch (IllegalArgumentException e) {
+        throw Refusal.invalid(String.valueOf(e.getMessage()));
+      }
+    }
     call.exchange().memory().reserve(snapshot.oldProgramBytes());
     snapshot.holdPrograms(call.exchange().memory(), call.peer().id());
     Query planned = kept.apply(snapshot.program());

@@ -24,7 +24,7 @@ final class UnreadAnswer {
             ? form.summary(call.peer().name(), request.today(), call.exchange().memory())
             : null;
     Verdict own = OwnVerdicts.unfinished(call, unread.reason(), unread.detail());
-    var judged = summary instanceof Findings ? new FindingCounts(0, 0, 0, List.of()) : null;
+    var judged = summary instanceof Findings ? new FindingCounts(0, 0, 0, List.of(), null) : null;
     var verdict =
         new Verdict(own.missing(), own.versions(), own.stats(), own.work(), false, judged);
     String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());

@@ -41,6 +41,10 @@ final class SheetReader {
   private final int assembly;
   private final int part;
   private final int supplier;
+
+  /** In a table of inputs, where {@link #part} is the supplier's. */
+  private final int madePart;
+
   private final int quantity;
   private final CumulativeQuantities totals = new CumulativeQuantities();
 
@@ -94,7 +98,10 @@ final class SheetReader {
     List<String> names = sheet.columns().stream().map(Column::name).toList();
     boolean isKnown = bills != null || StandardRules.RELATIONS.contains(sheet.relation());
     this.assembly = isKnown ? names.indexOf("assembly") : -1;
-    this.part = isKnown ? firstOf(names, "part", "id") : -1;
+    boolean hasInputs = sheet.hasContract() && names.contains("input");
+    this.part =
+        isKnown ? names.indexOf(hasInputs ? "input" : names.contains("part") ? "part" : "id") : -1;
+    this.madePart = isKnown && hasInputs ? names.indexOf("part") : -1;
     this.supplier = isKnown ? firstOf(names, "supplier", "maker", "holder") : -1;
     this.quantity = names.indexOf("quantity");
     this.placesParts =
@@ -379,6 +386,9 @@ final class SheetReader {
     reader.endWithItsLine(row);
     if (supplier >= 0 && source == null) {
       row[supplier] = tables.supplier(row[supplier]);
+    }
+    if (madePart >= 0) {
+      row[madePart] = tables.number(row[madePart]);
     }
     if (part >= 0) {
       Value written = row[part];

@@ -1,0 +1,10 @@
+/**
+ * The origin's half of the forms {@code recalls} and {@code screen}. Each is one walk, which
+ * fetches the records that {@link org.peerlog.supply.rules.TraceRules} derives at the makers. Start
+ * with {@link org.peerlog.supply.trace.Trace}.
+ *
+ * <p>The records make a {@code LotGraph}. A form marks some of its edges with findings, and {@code
+ * Reach} finds the starts above them. The graph lies in arrays that can spill, and each finding is
+ * charged to the request.
+ */
+package org.peerlog.supply.trace;
