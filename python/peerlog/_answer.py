@@ -32,6 +32,7 @@ class Answer:
     expiring: int = field(default=0, repr=False)  # In a form that looks ahead: good today, but not for all its days.
     written_at: dict[str, datetime] = field(default_factory=dict, repr=False)  # In a form: each member's last write.
     epochs: dict[str, str] = field(default_factory=dict, repr=False)  # They tell apart two states with one version.
+    values: dict[str, int] = field(default_factory=dict)  # In a screen: by declared value, how many parts have it.
 
     @property
     def passed(self) -> bool:
@@ -72,6 +73,7 @@ def read_answer(document: dict[str, Any]) -> Answer:
         today=date.fromisoformat(document["today"]),
         versions=document["versions"],
         epochs=document.get("epochs", {}),
+        values=document.get("values", {}),
         stats=document["stats"],
         expiring=document.get("expiring", len(document["rows"]) - document["findings"] if looks_ahead else 0),
         written_at={peer: datetime.fromisoformat(time) for peer, time in document.get("written_at", {}).items()},

@@ -56,6 +56,15 @@ class Peer:
         """One row for each finding in any product, accepted or not."""
         return self.form("portfolio", **options)
 
+    def recalls(self, part: str | None = None, lot: str | None = None, **options: Unpack[AskOptions]) -> Answer:
+        """One row for each lot, customer and finding: in all that was shipped or made, or in one lot of a part."""
+        given = {name: value for name, value in (("part", part), ("lot", lot)) if value is not None}
+        return self.form("recalls", given, **options)
+
+    def screen(self, topic: str, part: str | None = None, **options: Unpack[AskOptions]) -> Answer:
+        """One row for each part that is restricted, undeclared or unknown. Look through the answer's `values` too."""
+        return self.form("screen", {"topic": topic} | ({} if part is None else {"part": part}), **options)
+
     def forms(self) -> dict[str, list[str]]:
         """The parameters of each form, by its name."""
         return {

@@ -50,6 +50,15 @@ function silentList(writtenAt) {
   return silent.length > 0 && peerList("Silent peers", silent, { silent: "has loaded nothing" });
 }
 
+/**
+ * @param {Record<string, number>} values
+ * @returns {HTMLElement | false} all of a screen's, since one that is on no list may be a synonym of one that is
+ */
+function valueList(values) {
+  const counted = Object.entries(values).map(([value, parts]) => `${visible(value)} (${number(parts)})`);
+  return counted.length > 0 && h("p", {}, `Declared values, and their parts: ${counted.join(", ")}.`);
+}
+
 export function missingList(missing) {
   return peerList("Missing peers", missing, REASONS);
 }
@@ -136,6 +145,7 @@ export class VerdictBanner {
       finding,
       h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation()),
       verdict && h("p", {}, askedTime(this.answer)),
+      valueList(verdict?.values ?? {}),
       state === "running" && this.#waits,
       state === "incomplete" && missingList(verdict.missing),
       silentList(verdict?.written_at ?? {}),

@@ -124,19 +124,20 @@ export function askView(client, status) {
 
   function savedQuestion(saved) {
     const parameters = saved.parameters ?? [];
-    const inputs = parameters.map(({ name, example, type }) =>
+    const inputs = parameters.map(({ name, example, type, optional }) =>
       h("input", {
         name,
-        required: true,
-        value: example,
-        placeholder: example,
+        required: !optional,
+        value: optional ? "" : example,
+        placeholder: optional ? "all" : example,
         // A link that is not in UTF-8 is read with U+FFFD, and would ask about another part.
         pattern: type === "int" ? "-?[0-9]+" : "[^\\uFFFD]*",
         spellcheck: "false",
         autocapitalize: "off",
       }),
     );
-    const values = () => Object.fromEntries(inputs.map((input) => [input.name, input.value]));
+    const given = () => inputs.filter((input) => input.required || input.value);
+    const values = () => Object.fromEntries(given().map((input) => [input.name, input.value]));
     /** @param {URLSearchParams} link */
     function fillIn(link) {
       // A field would drop a line break, and so ask about another part.
@@ -163,7 +164,7 @@ export function askView(client, status) {
       submit,
       inputs.map((input, i) => field(parameters[i].label ?? parameters[i].name, input)),
       h("button.primary", {}, "Ask"),
-      h("p.hint", {}, saved.description, " ", button("Edit as a query", edit, { class: "link" })),
+      h("p.hint", {}, saved.description, " ", saved.query && button("Edit as a query", edit, { class: "link" })),
     );
     return { id: saved.id, title: saved.title, element, fillIn };
   }

@@ -35,6 +35,8 @@ import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.query.AuditCommand;
 import org.peerlog.cli.query.ExplainCommand;
 import org.peerlog.cli.query.QueryCommand;
+import org.peerlog.cli.query.RecallsCommand;
+import org.peerlog.cli.query.ScreenCommand;
 import org.peerlog.cli.query.ShellCommand;
 import org.peerlog.cli.query.WhyCommand;
 import org.peerlog.cli.status.StatusCommand;
@@ -63,6 +65,8 @@ public final class Main {
       List.of(
           DemoCommand.class,
           AuditCommand.class,
+          RecallsCommand.class,
+          ScreenCommand.class,
           MonitorCommand.class,
           QueryCommand.class,
           WhyCommand.class,

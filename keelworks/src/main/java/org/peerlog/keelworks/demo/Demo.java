@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,9 @@ public final class Demo {
 
   public static final String MAKER_OF_LAPSE = "northforge";
 
+  /** Four tiers below the airframe. Only the lots that lead to it are traced. */
+  public static final String BAD_HEAT_OF = "NICKEL-718";
+
   /** Every expired certificate ran out this long before the day of the demo. */
   public static final int EXPIRED_DAYS_AGO = 96;
 
@@ -41,13 +45,18 @@ public final class Demo {
   private static final int VALID_DAYS = 900;
 
   private static final Map<String, String> HEADERS =
-      Map.of(
-          "part", "id",
-          "bom", "assembly,part,supplier,quantity",
-          "certificate", "part,standard,expires",
-          "raw", "part",
-          "revoked", "part,standard,day",
-          "outside", "supplier");
+      Map.ofEntries(
+          Map.entry("part", "id"),
+          Map.entry("bom", "assembly,part,supplier,quantity"),
+          Map.entry("certificate", "part,standard,expires"),
+          Map.entry("raw", "part"),
+          Map.entry("revoked", "part,standard,day"),
+          Map.entry("outside", "supplier"),
+          Map.entry("lot_input", "part,lot,input,maker,input_lot"),
+          Map.entry("shipment", "part,lot,customer,day"),
+          Map.entry("notice", "id,part,maker,lot,kind,day"),
+          Map.entry("declaration", "part,maker,topic,value,until,document"),
+          Map.entry("restricted", "topic,value,list"));
 
   /**
    * One manufacturer.
@@ -90,9 +99,71 @@ public final class Demo {
         }
       }
     }
+    demo.trace(parts, today);
     return demo.rows.entrySet().stream()
         .map(member -> new Member(member.getKey(), csv(member.getValue())))
         .toList();
+  }
+
+  /** The engine of SN-101 has a bad heat of nickel, and that of SN-102 a sound one. */
+  private void trace(Map<String, Part> parts, LocalDate today) {
+    var _ = traceLots(parts, "K-7731", new HashSet<>());
+    add(ORIGIN, "shipment", "K-7731", "SN-101", "Northern Air", today.minusDays(60).toString());
+    add(ORIGIN, "shipment", "K-7731", "SN-102", "Island Hopper", today.minusDays(20).toString());
+    add(
+        "smelt",
+        "notice",
+        "N-17",
+        BAD_HEAT_OF,
+        "smelt",
+        "HEAT-101",
+        "inclusions",
+        today.minusDays(2).toString());
+    String until = today.plusDays(VALID_DAYS).toString();
+    for (String member : List.copyOf(rows.keySet())) {
+      add(member, "declaration", "*", member, "origin", "DE", until, "site declaration");
+    }
+    // A made-up country.
+    add(
+        "smelt",
+        "declaration",
+        "COBALT",
+        "smelt",
+        "origin",
+        "Ruritania",
+        until,
+        "mine certificate");
+    add(ORIGIN, "restricted", "origin", "Ruritania", "embargo");
+  }
+
+  /** Returns whether the part leads to {@link #BAD_HEAT_OF}. */
+  private boolean traceLots(Map<String, Part> parts, String name, Set<String> above) {
+    boolean leads = name.equals(BAD_HEAT_OF);
+    if (!(parts.get(name) instanceof Part part) || !above.add(name)) {
+      return false;
+    }
+    for (Component input : part.components) {
+      if (traceLots(parts, input.name, above)) {
+        leads = true;
+        String maker = requireNonNull(parts.get(input.name)).maker;
+        for (String serial : List.of("101", "102")) {
+          add(
+              part.maker,
+              "lot_input",
+              name,
+              lotOf(name, serial),
+              input.name,
+              maker,
+              lotOf(input.name, serial));
+        }
+      }
+    }
+    above.remove(name);
+    return leads;
+  }
+
+  private static String lotOf(String part, String serial) {
+    return (part.equals(BAD_HEAT_OF) ? "HEAT-" : part.equals("K-7731") ? "SN-" : "L-") + serial;
   }
 
   private void certify(Part part, LocalDate today) {

@@ -10,7 +10,7 @@ import org.peerlog.supply.form.Findings;
 
 /** What a record comes to. Only a complete audit with no findings is a pass. */
 record Conclusion(Kind kind, String sentence) {
-  private static final Set<String> AUDITS = Set.of("upstream", "portfolio");
+  private static final Set<String> AUDITS = Set.of("upstream", "portfolio", "recalls", "screen");
 
   enum Kind {
     PASSED,

@@ -146,6 +146,9 @@ final class ReportPage {
       case "upstream" ->
           "Audit of %s at %s".formatted(record.parameters().get("part"), record.peer());
       case "portfolio" -> "Audit of all products of " + record.peer();
+      case "recalls" -> "Recalls at " + record.peer();
+      case "screen" ->
+          "Screening for %s at %s".formatted(record.parameters().get("topic"), record.peer());
       default -> "An answer from " + record.peer();
     };
   }
@@ -216,7 +219,10 @@ final class ReportPage {
     html.append("<table>\n<thead><tr>\n");
     columns.forEach(column -> element("th", column));
     html.append("</tr></thead>\n");
-    int products = "portfolio".equals(record.form()) ? columns.indexOf("Products") : -1;
+    int products =
+        "portfolio".equals(record.form()) || "screen".equals(record.form())
+            ? columns.indexOf("Products")
+            : -1;
     for (List<Object> row : rows) {
       html.append("<tr>");
       for (int i = 0; i < row.size(); i++) {

@@ -105,7 +105,7 @@ public final class DemoCommand implements Callable<Integer> {
     int shown = (int) Math.min(rows.size(), audit.findings() + audit.accepted() + 5);
     Table.print(Screen.OUT, audit.columns(), rows.subList(0, shown));
     Screen.say("... and %d more, all certified.\n".formatted(rows.size() - shown));
-    Screen.say(audit.describe());
+    Screen.say(audit.describe("not certified"));
     return audit.verdict().isComplete() ? Exit.OK : Exit.INCOMPLETE;
   }
 
@@ -134,6 +134,8 @@ public final class DemoCommand implements Callable<Integer> {
           %s/#peer=%s&token=%s
 
         Or audit a part here:  %6$s audit --cluster %s --at %s CARGO-HOOK
+        Or find whom to tell of a bad heat of nickel:  %6$s recalls --cluster %4$s --at %5$s
+        Or look for a restricted origin:  %6$s screen --cluster %4$s --at %5$s origin
         Or ask your own questions:  %6$s shell --cluster %4$s --at %5$s\
         """
             .formatted(

@@ -216,8 +216,12 @@ final class Comparison {
     return old.row().doubts().equals(row.doubts()) ? old.unknownSince() : run;
   }
 
-  void addExpiring(List<PortfolioRow> rows, List<Missing> missing) {
+  void addMissing(List<Missing> missing) {
     missing.forEach(each -> reasons.putIfAbsent(each.peer(), each.reason()));
+  }
+
+  void addExpiring(List<PortfolioRow> rows, List<Missing> missing) {
+    addMissing(missing);
     Map<List<String>, Map<String, PortfolioRow>> now =
         byKeyAndDay(
             rows.stream().filter(row -> !row.isFinding() || row.has(Reason.BILL_CHANGES)).toList());

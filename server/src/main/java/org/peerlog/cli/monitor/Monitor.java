@@ -7,12 +7,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
 import org.peerlog.cli.monitor.Digest.Absence;
@@ -22,6 +25,7 @@ import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
+import org.peerlog.client.RefusedException;
 import org.peerlog.client.Verdict;
 
 /** One run: it audits all products, makes a digest whatever happens, and sends those that wait. */
@@ -30,6 +34,7 @@ public final class Monitor {
   private final int withinDays;
   private final Duration deadline;
   private final StateFolder folder;
+  private final Alerts alerts;
   private final Set<String> auditedAlone = new HashSet<>();
 
   /** The keys of the open findings whose parts pass in those products. */
@@ -46,6 +51,7 @@ public final class Monitor {
     this.withinDays = withinDays;
     this.deadline = deadline;
     this.folder = folder;
+    this.alerts = new Alerts(folder.alerts(), folder.nextNumber());
     this.comparison = new Comparison(folder.reported(), folder.nextNumber());
   }
 
@@ -69,7 +75,7 @@ public final class Monitor {
     }
     String time = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     Reported after = comparison.after(time, this::hasAnswered);
-    folder.commit(digest(time, after), after);
+    folder.commit(digest(time, after), after, alerts.all());
     folder.sendAll(delivery);
     if (failure != null) {
       throw failure;
@@ -102,6 +108,50 @@ public final class Monitor {
         ask(Query.ofForm("portfolio-expiring").with("days", withinDays).repeating(reached));
     comparison.addExpiring(
         PortfolioRow.settledIn(ahead), Verdicts.require(ahead.outcome()).missing());
+    trace(reached);
+  }
+
+  /** Asks for the recalls, and screens each restricted topic, if the peer has those forms. */
+  private void trace(Verdict reached) throws IOException, InterruptedException {
+    if (!peer.get("/forms").findValuesAsText("name").containsAll(List.of("recalls", "screen"))) {
+      return;
+    }
+    Answer restricted;
+    try {
+      restricted = ask(Query.of("?- restricts(Topic, _, _) order by Topic.").repeating(reached));
+    } catch (RefusedException e) {
+      if (e.code().equals("invalid")) {
+        return; // Its standard rules are older, which its status says.
+      }
+      throw e;
+    }
+    List<String> topics = restricted.rows().stream().map(row -> row.getFirst().toString()).toList();
+    if (noteMissing(restricted).isComplete()) {
+      alerts.keepOnly(topics);
+    }
+    trace(Query.ofForm("recalls"), reached, alerts::addRecalls);
+    for (String topic : topics) {
+      trace(
+          Query.ofForm("screen").with("topic", topic),
+          reached,
+          answer -> alerts.addScreen(topic, answer));
+    }
+  }
+
+  private void trace(Query form, Verdict reached, Predicate<Answer> tells)
+      throws IOException, InterruptedException {
+    Query query = form.repeating(reached).signed();
+    Answer answer = ask(query);
+    var _ = noteMissing(answer);
+    if (tells.test(answer)) {
+      var _ = folder.keep(AuditRecord.of(peer.peer(), query, answer));
+    }
+  }
+
+  private Verdict noteMissing(Answer answer) {
+    Verdict its = Verdicts.require(answer.outcome());
+    comparison.addMissing(its.missing().stream().filter(each -> !Alerts.isTooOld(each)).toList());
+    return its;
   }
 
   /** Whether the part passes in the audit of the first product that had it. */
@@ -150,11 +200,13 @@ public final class Monitor {
             : failure == null && absent.isEmpty() ? "complete" : "incomplete",
         failure == null ? "" : String.valueOf(failure.getMessage()),
         record,
-        findings,
+        findings + alerts.findings(),
         after.open().size() - findings,
         after.expiring().size(),
         withinDays,
-        comparison.changes(),
+        Stream.concat(alerts.changes().stream(), comparison.changes().stream())
+            .sorted(Comparator.comparing(Digest.Change::kind))
+            .toList(),
         comparison.hidden(),
         after.outOfReach(),
         folder.reported().outOfReach().stream()

@@ -82,7 +82,7 @@ record PortfolioRow(
         .toList();
   }
 
-  private static List<String> products(String listed) {
+  static List<String> products(String listed) {
     return PRODUCT
         .matcher(listed)
         .results()

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
@@ -36,7 +37,13 @@ final class StateFolder implements Closeable {
    * @param made the number of the last digest
    * @param sent the number of the last that was delivered, as were all before it
    */
-  record State(int format, String peer, long made, long sent, Reported reported) {}
+  record State(
+      int format,
+      String peer,
+      long made,
+      long sent,
+      Reported reported,
+      List<Alerts.Alert> alerts) {}
 
   private final Path root;
   private final FileChannel lock;
@@ -71,7 +78,7 @@ final class StateFolder implements Closeable {
           || Files.exists(numbered(root, "digests", 1))) {
         throw Failure.badInput(file + " is missing; " + advice);
       }
-      return new State(FORMAT, peer, 0, 0, Reported.NOTHING);
+      return new State(FORMAT, peer, 0, 0, Reported.NOTHING, List.of());
     }
     State state;
     try {
@@ -82,6 +89,9 @@ final class StateFolder implements Closeable {
       if (json.path("reported") instanceof ObjectNode reported && !reported.has("versions")) {
         FirstStateFormat.addVersions(
             reported, numbered(root, "records", json.path("made").asLong()));
+      }
+      if (json instanceof ObjectNode object && !object.has("alerts")) {
+        object.putArray("alerts");
       }
       state = MonitorJson.MAPPER.treeToValue(json, State.class);
     } catch (JsonProcessingException _) {
@@ -131,6 +141,10 @@ final class StateFolder implements Closeable {
     return state.reported;
   }
 
+  List<Alerts.Alert> alerts() {
+    return state.alerts;
+  }
+
   long nextNumber() {
     return state.made + 1;
   }
@@ -154,19 +168,21 @@ final class StateFolder implements Closeable {
   Path keep(AuditRecord record) throws IOException {
     saveFirstState();
     Path file = numbered(root, "records", nextNumber());
-    for (int attempt = 2; Files.exists(file); attempt++) { // Left by a run that made no digest.
+    for (int attempt = 2;
+        Files.exists(file);
+        attempt++) { // Another form's, or left by a run with no digest.
       file = file.resolveSibling("%05d-%d.json".formatted(nextNumber(), attempt));
     }
     record.write(file);
     return file;
   }
 
-  void commit(Digest digest, Reported reported) throws IOException {
+  void commit(Digest digest, Reported reported, List<Alerts.Alert> alerts) throws IOException {
     ObjectNode json = MonitorJson.MAPPER.valueToTree(digest);
     json.put("subject", DigestText.subject(digest)).put("text", DigestText.of(digest));
     saveFirstState();
     TextFiles.replace(draftOf(nextNumber()), json.toPrettyString() + "\n");
-    save(new State(FORMAT, state.peer, nextNumber(), state.sent, reported));
+    save(new State(FORMAT, state.peer, nextNumber(), state.sent, reported, alerts));
     numberLastDigest();
   }
 
@@ -182,7 +198,7 @@ final class StateFolder implements Closeable {
             "%s was not delivered: %s. The next run sends it, and any after it"
                 .formatted(file, e.getMessage()));
       }
-      save(new State(FORMAT, state.peer, state.made, state.sent + 1, state.reported));
+      save(new State(FORMAT, state.peer, state.made, state.sent + 1, state.reported, state.alerts));
     }
   }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.Verdict;
@@ -85,7 +86,7 @@ public final class Verdicts {
                 Screen.count(stats.peers(), "peer"),
                 stats.elapsedMillis());
     if (verdict.isComplete()) {
-      return "Complete: " + size + "." + silence(verdict);
+      return "Complete: " + size + "." + silence(verdict) + values(verdict);
     }
     var text = new StringBuilder("INCOMPLETE: " + size + ". Rows may be missing, because of:");
     for (Verdict.Missing missing : verdict.missing()) {
@@ -98,6 +99,16 @@ public final class Verdicts {
     if (verdict.isOrdered()) {
       text.append("\nThe rows shown are in order, but they may not be the first.");
     }
-    return text + silence(verdict);
+    return text + silence(verdict) + values(verdict);
+  }
+
+  /** All of a screen's, since the one that is on no list may be a synonym of one that is. */
+  private static String values(Verdict verdict) {
+    var values =
+        new StringJoiner(", ", "\nDeclared values, and their parts: ", ".").setEmptyValue("");
+    verdict
+        .values()
+        .forEach((value, parts) -> values.add("%s (%,d)".formatted(Screen.harmless(value), parts)));
+    return values.toString();
   }
 }

@@ -1,18 +1,10 @@
 package org.peerlog.cli.query;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import org.peerlog.cli.audit.AuditRecord;
-import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Failure;
-import org.peerlog.cli.output.Format;
-import org.peerlog.cli.output.Screen;
-import org.peerlog.cli.output.Verdicts;
-import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import picocli.CommandLine.Command;
@@ -47,22 +39,7 @@ public final class AuditCommand implements Callable<Integer> {
       description = "Audit all of the peer's products, and list only the parts that do not pass.")
   boolean all;
 
-  @Option(
-      names = "--format",
-      paramLabel = "FORMAT",
-      order = 1,
-      description = "One of ${COMPLETION-CANDIDATES}. Default: table on a terminal, csv in a pipe.")
-  Format format = Format.suitable();
-
-  @Option(
-      names = "--record",
-      paramLabel = "FILE",
-      order = 2,
-      description = "Also save a signed record, for `peerlog verify` and `peerlog report`.")
-  @Nullable Path record;
-
-  @Mixin TimeOptions time = new TimeOptions();
-  @Mixin Target target = new Target();
+  @Mixin FindingsOptions options = new FindingsOptions();
 
   @Override
   public Integer call() throws IOException {
@@ -70,31 +47,18 @@ public final class AuditCommand implements Callable<Integer> {
     if (all != products.isEmpty()) {
       throw Failure.badInput("give the parts to audit, or --all, but not both");
     }
-    if (record != null && products.size() > 1) {
+    if (options.record != null && products.size() > 1) {
       throw Failure.badInput(
           "a record holds one audit; give --record with one part, or with --all");
     }
-    PeerClient peer = target.connect();
-    time.checkMembers(peer);
+    PeerClient peer = options.connect();
     var audits = new ArrayList<AuditResult>();
     if (all) {
-      audits.add(ask(peer, "All products of " + peer.peer(), Query.ofForm("portfolio")));
+      audits.add(options.ask(peer, "All products of " + peer.peer(), Query.ofForm("portfolio")));
     }
     for (String product : products) {
-      audits.add(ask(peer, product, Query.ofForm("upstream").with("part", product)));
+      audits.add(options.ask(peer, product, Query.ofForm("upstream").with("part", product)));
     }
-    AuditResult.print(audits, format);
-    audits.forEach(audit -> Screen.note(audit.describe()));
-    return AuditResult.exitCode(audits);
-  }
-
-  private AuditResult ask(PeerClient peer, String subject, Query form) throws IOException {
-    Query query = time.applyTo(record == null ? form : form.signed());
-    Answer answer = peer.ask(query, Verdicts::reportWaiting);
-    AuditResult result = AuditResult.of(subject, answer);
-    if (record != null) {
-      AuditRecord.of(peer.peer(), query, answer).write(record);
-    }
-    return result;
+    return options.show(audits, "not certified");
   }
 }

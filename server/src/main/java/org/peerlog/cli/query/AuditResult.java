@@ -52,8 +52,12 @@ public record AuditResult(
     return verdict.accepted();
   }
 
-  /** The verdict, and then whether the subject passes. */
-  public String describe() {
+  /**
+   * The verdict, and then whether the subject passes.
+   *
+   * @param flaw what a finding's row is, such as "not certified"
+   */
+  public String describe(String flaw) {
     String outcome;
     if (!verdict.isComplete()) {
       outcome =
@@ -61,7 +65,7 @@ public record AuditResult(
               + Screen.count(findings(), "finding")
               + " so far";
     } else if (findings() > 0) {
-      outcome = "FAILED. FINDINGS: " + Screen.count(findings(), "row") + " not certified";
+      outcome = "FAILED. FINDINGS: " + Screen.count(findings(), "row") + " " + flaw;
     } else {
       outcome = "passed" + (accepted() > 0 ? ", with " + accepted() + " accepted" : "");
     }

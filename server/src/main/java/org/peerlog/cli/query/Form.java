@@ -29,11 +29,13 @@ record Form(JsonNode saved, Map<String, String> values) {
     for (JsonNode saved : all) {
       JsonNode parameters = saved.path("parameters");
       if (saved.path("id").asText().equals(words.getFirst())) {
-        if (parameters.size() != words.size() - 1) {
+        long needed =
+            parameters.valueStream().filter(each -> !each.path("optional").asBoolean()).count();
+        if (words.size() - 1 < needed || words.size() - 1 > parameters.size()) {
           throw Failure.badInput("this form is asked as:" + usage(saved));
         }
         Map<String, String> values = new HashMap<>();
-        for (int i = 0; i < parameters.size(); i++) {
+        for (int i = 0; i < words.size() - 1; i++) {
           values.put(parameters.get(i).path("name").asText(), words.get(i + 1));
         }
         return new Form(saved, values);
@@ -142,7 +144,10 @@ record Form(JsonNode saved, Map<String, String> values) {
         saved
             .path("parameters")
             .valueStream()
-            .map(parameter -> " <" + parameter.path("name").asText() + ">")
+            .map(
+                parameter ->
+                    (parameter.path("optional").asBoolean() ? " [%s]" : " <%s>")
+                        .formatted(parameter.path("name").asText()))
             .collect(joining());
     return "\n  --form %s%s\n      %s"
         .formatted(

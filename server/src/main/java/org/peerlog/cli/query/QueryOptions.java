@@ -47,8 +47,8 @@ final class QueryOptions {
       order = 9,
       description =
           "Ask one of the node's forms. The standard ones are: upstream PART, where-used PART"
-              + " MAKER, expiring PART DAYS, quantities PART, portfolio, and portfolio-expiring"
-              + " DAYS.")
+              + " MAKER, expiring PART DAYS, quantities PART, portfolio, portfolio-expiring"
+              + " DAYS, recalls [PART LOT], and screen TOPIC [PART].")
   @Nullable List<String> formWords;
 
   @Mixin TimeOptions time = new TimeOptions();

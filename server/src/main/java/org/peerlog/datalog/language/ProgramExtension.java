@@ -58,6 +58,11 @@ public interface ProgramExtension {
     return name;
   }
 
+  /** Whether a derived relation's rows can be proved. One that packs rows can't. */
+  default boolean hasProof(String name) {
+    return false;
+  }
+
   /** Whether it only passes on what it calls, so that those answers are not worth keeping. */
   default boolean makesEachCallOnce(String name) {
     return false;

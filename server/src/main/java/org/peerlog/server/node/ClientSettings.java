@@ -99,6 +99,7 @@ final class ClientSettings {
   }
 
   private static boolean isSavedQuery(JsonNode query) {
-    return Stream.of("id", "title", "query").allMatch(field -> query.path(field).isTextual());
+    return Stream.of("id", "title", query.has("trace") ? "trace" : "query")
+        .allMatch(field -> query.path(field).isTextual());
   }
 }

@@ -95,6 +95,11 @@ public final class FormRelations implements ProgramExtension {
     return name.startsWith(PREFIX);
   }
 
+  @Override
+  public boolean hasProof(String name) {
+    return TraceRules.derives(name) && !TraceRules.PACK_WIDTHS.containsKey(name);
+  }
+
   /** Whether the relation only passes on a part's evidence, which is then not worth keeping. */
   @Override
   public boolean makesEachCallOnce(String name) {

@@ -90,9 +90,24 @@ final class PlainModel {
     return inside;
   }
 
+  /** A start is its non-members' part if the asker buys it, and neither sells nor uses its own. */
+  private List<String> makersOf(String start) {
+    List<List<String>> uses = rows(asker, "bom").stream().filter(line -> line.get(1).equals(start)).toList();
+    List<String> nonMembers =
+        uses.stream().map(line -> line.get(2)).filter(name -> !rows(asker, "outside", name).isEmpty()).toList();
+    boolean isMade =
+        nonMembers.isEmpty()
+            || products().contains(start)
+            || lines(start, asker).isEmpty()
+            || uses.stream().anyMatch(line -> line.get(2).equals(asker))
+            || lines(start, asker).stream().anyMatch(line -> line.part.equals(start) && line.host.equals(asker));
+    return isMade ? List.of(asker) : nonMembers;
+  }
+
   private Set<Lot> contained(String part, String lot) {
     Set<Lot> all = new HashSet<>();
-    Deque<Lot> next = new ArrayDeque<>(List.of(new Lot(part, key(lot), asker, asker, asker)));
+    Deque<Lot> next = new ArrayDeque<>();
+    makersOf(part).forEach(maker -> next.add(new Lot(part, key(lot), maker, asker, asker)));
     while (next.poll() instanceof Lot each) {
       if (all.add(each)) {
         next.addAll(inside(each));

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.cli.InProcessCluster;
+import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Check;
@@ -126,7 +127,9 @@ class RandomTracesTest {
     }
     assertThat(products).isEqualTo(wanted.products());
     Map<String, Long> values = new TreeMap<>();
-    ((Verdict) answer.outcome()).values().forEach((value, count) -> values.put(key(value), count));
+    Verdicts.require(answer.outcome())
+        .values()
+        .forEach((value, count) -> values.put(key(value), count));
     assertThat(values).isEqualTo(wanted.values());
   }
 
@@ -134,7 +137,7 @@ class RandomTracesTest {
   private static Answer ask(RandomConsortium world, PeerClient asker, Query form)
       throws IOException {
     Answer answer = asker.ask(form);
-    var verdict = (Verdict) answer.outcome();
+    var verdict = Verdicts.require(answer.outcome());
     int maker = answer.columns().indexOf("Maker");
     assertThat(verdict.findings()).isEqualTo(answer.rows().size());
     assertThat(verdict.missing().stream().map(Verdict.Missing::peer).collect(toSet()))

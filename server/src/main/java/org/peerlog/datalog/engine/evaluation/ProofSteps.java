@@ -73,7 +73,7 @@ final class ProofSteps {
   }
 
   private static boolean mayShow(String name, PeerContext context, boolean direct) {
-    if (context.snapshot.program().relation(name) == null || (direct && context.isAskedByOwner())) {
+    if (context.snapshot.program().callable(name) == null || (direct && context.isAskedByOwner())) {
       return true;
     }
     return direct

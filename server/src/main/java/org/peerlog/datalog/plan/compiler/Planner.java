@@ -299,9 +299,9 @@ public final class Planner {
     return plans.get(goal, () -> compile(relation, goal));
   }
 
-  /** A derived relation has no proof, since nobody wrote its rules. */
   private @Nullable Plan planDerived(Goal goal) {
-    if (goal.evidence() != Evidence.NONE
+    if ((goal.evidence() != Evidence.NONE
+            && !ProgramExtension.installed().hasProof(goal.relation()))
         || !(ProgramExtension.installed().groupOf(program, goal.relation())
             instanceof ProgramExtension.Group derived)
         || program.callable(goal.relation()) == null) {

@@ -28,10 +28,11 @@ public final class FormAddress {
               .put("description", saved.path("description").asText())
               .putArray("parameters");
       for (JsonNode each : saved.path("parameters")) {
-        parameters
-            .addObject()
-            .put("name", each.path("name").asText())
-            .put("type", each.path("type").asText("text"));
+        ObjectNode parameter = parameters.addObject().put("name", each.path("name").asText());
+        parameter.put("type", each.path("type").asText("text"));
+        if (each.path("optional").asBoolean()) {
+          parameter.put("optional", true);
+        }
       }
     }
     return reply;
