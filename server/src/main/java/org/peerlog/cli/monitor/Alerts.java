@@ -33,7 +33,7 @@ final class Alerts {
 
   /**
    * @param form {@code recalls}, or {@code screen} and its topic
-   * @param about the notice and the lot, or the value and the list
+   * @param about the notice, or the value and the list
    */
   record Subject(String form, String part, String maker, String status, String about) {
     /** The portfolio tells of most unknown contents, so under recalls those are only kept. */
@@ -71,19 +71,18 @@ final class Alerts {
         cell ->
             cell.apply("Status").equals(UNKNOWN)
                 ? ""
-                : "notice %s of %s, for lot %s"
-                    .formatted(cell.apply("Notice"), cell.apply("Issuer"), cell.apply("PartLot")),
+                : "notice %s of %s (%s)".formatted(cell.apply("Notice"), cell.apply("Issuer"), cell.apply("Kind")),
         cell ->
             cell.apply("Status").equals(UNKNOWN)
                 ? List.of()
                 : List.of(
-                    "%s lot %s%s"
+                    "%s lot %s%s (has lot %s)"
                         .formatted(
                             cell.apply("Product"),
                             cell.apply("Lot"),
                             cell.apply("Customer").isEmpty()
                                 ? ""
-                                : " for " + cell.apply("Customer"))));
+                                : " for " + cell.apply("Customer"), cell.apply("PartLot"))));
   }
 
   /** Likewise. */

@@ -98,12 +98,10 @@ public final class TraceRules {
           form__notice(P, L, Id, P, M, K, Kind) :-
               form__current(P, M, Id, K, Kind), form__answers_for(M, self), form__may_be(L, K).
           form__notice(P, L, Id, C, S, K, Kind) :-
-              form__has_notices(), form__holds(P, L, C, S, Held), form__current(C, S, Id, K, Kind),
-              form__may_be(Held, K).
+              form__holds(P, L, C, S, Held), form__current(C, S, Id, K, Kind), form__may_be(Held, K).
           form__notice(P, L, Id, C, self, K, Kind) :-
-              form__has_notices(), form__holds(P, L, C, S, Held), outside(S),
-              form__current(C, self, Id, K, Kind), form__may_be(Held, K).
-          form__has_notices() :- notice(_, _, _, _, _, _).
+              form__holds(P, L, C, S, Held), form__current(C, self, Id, K, Kind), outside(S),
+              form__may_be(Held, K).
           form__current(P, M, Id, K, Kind) :- notice(Id, P, M, Lot, Kind, Day), Day <= today, K = upper(trim(Lot)).
           form__may_be(L, K) :- L = K.
           form__may_be("*", _K).

@@ -262,7 +262,7 @@ public abstract sealed class Trace permits Recalls, Screen {
         Fuel.spend(1, 0);
         boolean hasJoined = graph.isBought(edge) && isMember.test(graph.label(edge).supplier());
         if (mayFind || hasJoined) {
-          judge(edge, node, hasJoined && gap != Gap.UNREAD ? Gap.JOINED : gap);
+          judge(edge, node, hasJoined && (gap == null || gap == Gap.LOOP) ? Gap.JOINED : gap);
         }
       }
     }

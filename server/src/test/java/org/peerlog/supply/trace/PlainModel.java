@@ -92,15 +92,20 @@ final class PlainModel {
 
   /** A start is its non-members' part if the asker buys it, and neither sells nor uses its own. */
   private List<String> makersOf(String start) {
-    List<List<String>> uses = rows(asker, "bom").stream().filter(line -> line.get(1).equals(start)).toList();
+    List<List<String>> uses =
+        rows(asker, "bom").stream().filter(line -> line.get(1).equals(start)).toList();
     List<String> nonMembers =
-        uses.stream().map(line -> line.get(2)).filter(name -> !rows(asker, "outside", name).isEmpty()).toList();
+        uses.stream()
+            .map(line -> line.get(2))
+            .filter(name -> !rows(asker, "outside", name).isEmpty())
+            .toList();
     boolean isMade =
         nonMembers.isEmpty()
             || products().contains(start)
             || lines(start, asker).isEmpty()
             || uses.stream().anyMatch(line -> line.get(2).equals(asker))
-            || lines(start, asker).stream().anyMatch(line -> line.part.equals(start) && line.host.equals(asker));
+            || lines(start, asker).stream()
+                .anyMatch(line -> line.part.equals(start) && line.host.equals(asker));
     return isMade ? List.of(asker) : nonMembers;
   }
 

@@ -24,7 +24,9 @@ import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
 
-/** Acme's DOOR has a BAR of the mill's. Its serial number sn-1 has the heat h-7, and SN-2 has H-8. */
+/**
+ * Acme's DOOR has a BAR of the mill's. Its serial number sn-1 has the heat h-7, and SN-2 has H-8.
+ */
 class TraceCommandsTest {
   private static final String INPUTS = "lot_input|part,lot,input,maker,input_lot/";
   private static final String NOTICES = "notice|id,part,maker,lot,kind,day/";
@@ -54,10 +56,23 @@ class TraceCommandsTest {
   @BeforeEach
   void reset() throws IOException {
     List<String> sync = List.of("sync", "--allow-withdrawals");
-    run("mill", sync, "part|id/BAR/ORE", "raw|part/ORE", BOM + "BAR,ORE,mill,1", NOTICES,
-            INPUTS + "BAR,H-7,ORE,self,pit-1", DECLARATIONS + "*,self,origin,DE,2099-01-01,letter")
+    run(
+            "mill",
+            sync,
+            "part|id/BAR/ORE",
+            "raw|part/ORE",
+            BOM + "BAR,ORE,mill,1",
+            NOTICES,
+            INPUTS + "BAR,H-7,ORE,self,pit-1",
+            DECLARATIONS + "*,self,origin,DE,2099-01-01,letter")
         .expect(0);
-    run("acme", sync, "part|id/DOOR", BOM + "DOOR,BAR,mill,1", NOTICES, RESTRICTED + "origin,CN,embargo",
+    run(
+            "acme",
+            sync,
+            "part|id/DOOR",
+            BOM + "DOOR,BAR,mill,1",
+            NOTICES,
+            RESTRICTED + "origin,CN,embargo",
             INPUTS + "DOOR,sn-1,BAR,mill,h-7/DOOR,SN-2,BAR,mill,H-8",
             SHIPMENTS + "DOOR,SN-1,Air,2026-01-01/DOOR,SN-2,Jet,2026-01-02",
             DECLARATIONS + "DOOR,acme,Origin,FR,2099-01-01,letter")
@@ -69,7 +84,9 @@ class TraceCommandsTest {
     List<Object> all = new ArrayList<>(words);
     for (String file : files) {
       String[] halves = file.split("\\|", 2);
-      all.add(Files.writeString(folder.resolve(halves[0] + ".csv"), halves[1].replace('/', '\n') + "\n"));
+      all.add(
+          Files.writeString(
+              folder.resolve(halves[0] + ".csv"), halves[1].replace('/', '\n') + "\n"));
     }
     return cluster.run(peer, all.toArray());
   }
@@ -83,9 +100,11 @@ class TraceCommandsTest {
     assertThat(cluster.run("acme", "recalls").expect(0).err()).contains("passed");
     load("mill", BAD_HEAT).expect(0);
     assertThat(cluster.run("acme", "recalls", "--auditor").expect(6).out().lines().skip(1))
-        .containsExactly("DOOR,SN-1,Air,BAR,mill,h-7,N-1,mill,inclusions,affected,finding,\"\",yes");
+        .containsExactly(
+            "DOOR,SN-1,Air,BAR,mill,h-7,N-1,mill,inclusions,affected,finding,\"\",yes");
     cluster.run("acme", "recalls", "DOOR", "sn-2").expect(0);
-    assertThat(cluster.run("acme", "recalls", "DOOR", "SN-3").expect(6).out()).contains("possibly affected");
+    assertThat(cluster.run("acme", "recalls", "DOOR", "SN-3").expect(6).out())
+        .contains("possibly affected");
     cluster.run("acme", "recalls", "DOOR").expect(2);
     cluster.run("acme", "recalls", "DOOR", " ").expect(2);
   }
@@ -105,9 +124,13 @@ class TraceCommandsTest {
     load("mill", BAD_HEAT, DECLARATIONS + "ORE,mill,origin,CN,2099-01-01,letter").expect(0);
     Path record = folder.resolve("record.json");
     List<String> words = List.of(form.split(" ", -1));
-    cluster.run("acme", Stream.concat(words.stream(), Stream.of("--record", record)).toArray()).expect(6);
+    cluster
+        .run("acme", Stream.concat(words.stream(), Stream.of("--record", record)).toArray())
+        .expect(6);
     Object[] why = Stream.concat(Stream.of("why", "--auditor", "--form"), words.stream()).toArray();
-    assertThat(cluster.run("acme", why).expect(0).out()).contains(cause, "BAR").doesNotContain("letter");
+    assertThat(cluster.run("acme", why).expect(0).out())
+        .contains(cause, "BAR")
+        .doesNotContain("letter");
     reset();
 
     cluster.run("acme", "verify", record).expect(0);
@@ -119,8 +142,13 @@ class TraceCommandsTest {
   @Test
   void theMonitorTellsOfAnAlertOnceAndALostBillResolvesNone() throws IOException {
     assertThat(monitor()).doesNotContain("N-1");
-    load("mill", NOTICES + "N-1,ORE,mill,*,radioactive,2020-01-01", DECLARATIONS + "ORE,mill,origin,CN,2099-01-01,x").expect(0);
-    assertThat(monitor()).contains("2 new", "notice N-1 of mill", "DOOR lot SN-1 for Air", "on the list embargo");
+    load(
+            "mill",
+            NOTICES + "N-1,ORE,mill,*,radioactive,2020-01-01",
+            DECLARATIONS + "ORE,mill,origin,CN,2099-01-01,x")
+        .expect(0);
+    assertThat(monitor())
+        .contains("2 new", "notice N-1 of mill", "DOOR lot SN-1 for Air", "on the list embargo");
     assertThat(monitor()).contains("no change");
     load("acme", SHIPMENTS + "DOOR,SN-9,Sky,2026-02-02").expect(0);
     assertThat(monitor()).contains("newly in DOOR lot SN-9 for Sky");
@@ -132,7 +160,10 @@ class TraceCommandsTest {
   }
 
   private String monitor() {
-    return cluster.run("acme", "monitor", "--auditor", "--state", folder.resolve("state")).expect(0).out();
+    return cluster
+        .run("acme", "monitor", "--auditor", "--state", folder.resolve("state"))
+        .expect(0)
+        .out();
   }
 
   @ParameterizedTest
@@ -155,10 +186,14 @@ class TraceCommandsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', value = {INPUTS, SHIPMENTS, NOTICES, RESTRICTED})
+  @CsvSource(
+      delimiter = ';',
+      value = {INPUTS, SHIPMENTS, NOTICES, RESTRICTED})
   void droppingARowIsAWithdrawal(String empty) throws IOException {
-    assertThat(load("acme", NOTICES + "OWN,ORE,mill,*,ban,2020-01-01").expect(0).err()).contains("further up");
-    assertThat(run("acme", List.of("sync", "--allow-removals"), empty).expect(2).err()).contains("--allow-withdrawals");
+    assertThat(load("acme", NOTICES + "OWN,ORE,mill,*,ban,2020-01-01").expect(0).err())
+        .contains("further up");
+    assertThat(run("acme", List.of("sync", "--allow-removals"), empty).expect(2).err())
+        .contains("--allow-withdrawals");
     run("acme", List.of("sync", "--allow-withdrawals"), empty).expect(0);
   }
 
@@ -166,11 +201,18 @@ class TraceCommandsTest {
   void aMappingGivesTheMakersNamesAndNumbers() throws IOException {
     Files.writeString(folder.resolve("parts.csv"), "part,maker_part,supplier\n100-B,BAR,mill\n");
     Files.writeString(folder.resolve("vendors.csv"), "vendor,supplier\nV1,mill\n");
-    Path map = Files.writeString(folder.resolve("erp.conf"), "parts.file = parts.csv\nvendors.file = vendors.csv\nlot_input.columns.lot = Batch");
-    run("acme", List.of("load", "--map", map.toString()),
-            "lot_input|part,Batch,input,maker,input_lot/DOOR,SN-5,100-B,V1,H-9", NOTICES + "OWN,100-B,V1,H-9,ban,2020-01-01")
+    Path map =
+        Files.writeString(
+            folder.resolve("erp.conf"),
+            "parts.file = parts.csv\nvendors.file = vendors.csv\nlot_input.columns.lot = Batch");
+    run(
+            "acme",
+            List.of("load", "--map", map.toString()),
+            "lot_input|part,Batch,input,maker,input_lot/DOOR,SN-5,100-B,V1,H-9",
+            NOTICES + "OWN,100-B,V1,H-9,ban,2020-01-01")
         .expect(0);
-    assertThat(cluster.run("acme", "recalls").expect(6).out()).contains("DOOR,SN-5,\"\",BAR,mill,H-9,OWN,acme");
+    assertThat(cluster.run("acme", "recalls").expect(6).out())
+        .contains("DOOR,SN-5,\"\",BAR,mill,H-9,OWN,acme");
   }
 
   @Test
@@ -178,7 +220,8 @@ class TraceCommandsTest {
     cluster.owner("elder").installRules(StandardRules.releases().get(1));
     load("elder", "part|id/PIN", "raw|part/PIN").expect(0);
     load("acme", BOM + "DOOR,PIN,elder,1").expect(0);
-    assertThat(cluster.run("acme", "recalls").expect(6).out()).contains("PIN,elder,*", "rules upgrade");
+    assertThat(cluster.run("acme", "recalls").expect(6).out())
+        .contains("PIN,elder,*", "rules upgrade");
     assertThat(cluster.run("elder", "recalls").expect(2).err()).contains("rules upgrade");
     cluster.run("elder", "monitor", "--state", folder.resolve("state")).expect(0);
     cluster.run("elder", "rules", "upgrade").expect(0);
@@ -188,8 +231,14 @@ class TraceCommandsTest {
   @Test
   void anotherMemberReadsNoShipmentAndItsReadsAreLogged() throws IOException {
     PeerClient nosy = cluster.owner("nosy");
-    for (String atom : List.of("shipped@acme(P, L, C)", "restricts@acme(T, V, L)", "own_lot@acme(P, L)", "form__recorded@acme(P, L, C, S, W)")) {
-      assertThat(nosy.ask("?- " + atom + ".").outcome().toString()).containsAnyOf("denied", "unknown_relation");
+    for (String atom :
+        List.of(
+            "shipped@acme(P, L, C)",
+            "restricts@acme(T, V, L)",
+            "own_lot@acme(P, L)",
+            "form__recorded@acme(P, L, C, S, W)")) {
+      assertThat(nosy.ask("?- " + atom + ".").outcome().toString())
+          .containsAnyOf("denied", "unknown_relation");
     }
     load("mill", BAD_HEAT).expect(0);
     cluster.run("acme", "recalls").expect(6);
@@ -200,12 +249,14 @@ class TraceCommandsTest {
   void guessedLotsSpendTheBudgetEvenOfABuyer() throws IOException {
     load("nosy", "part|id/TOY", BOM + "TOY,BAR,mill,1").expect(0);
     Answer sweep =
-        cluster.owner("nosy").ask(
-            """
-            d(0). d(1). d(2). d(3). d(4). d(5). d(6). d(7). d(8). d(9).
-            lot(L) :- d(A), d(B), d(C), d(D), N = 1000 * A + 100 * B + 10 * C + D, L = concat("H-", text(N)).
-            ?- lot(L), form__holds@mill("BAR", L, Input, _, InputLot), InputLot != "*".
-            """);
+        cluster
+            .owner("nosy")
+            .ask(
+                """
+                d(0). d(1). d(2). d(3). d(4). d(5). d(6). d(7). d(8). d(9).
+                lot(L) :- d(A), d(B), d(C), d(D), N = 1000 * A + 100 * B + 10 * C + D, L = concat("H-", text(N)).
+                ?- lot(L), form__holds@mill("BAR", L, Input, _, InputLot), InputLot != "*".
+                """);
     assertThat(sweep.outcome().toString()).contains("denied", "too many part numbers");
     cluster.run("nosy", "recalls").expect(0);
   }
@@ -236,7 +287,8 @@ class TraceCommandsTest {
     for (int i = 0; i < many; i++) {
       String part = "PART-NUMBER-" + i;
       made.add("part", part).add("product", part).add("bom", part, "NAIL", "wide", 1);
-      made.add("bom", "KIT", part, "wide", 1).add("lot_input", "KIT", "K", "BAR", "mill", "HEAT-" + i);
+      made.add("bom", "KIT", part, "wide", 1)
+          .add("lot_input", "KIT", "K", "BAR", "mill", "HEAT-" + i);
       made.add("notice", "NOTICE-" + i, "KIT", "wide", "K", "bad", "2020-01-01");
       made.add("declaration", "KIT", "wide", "origin", "V-" + i, "2099-01-01", "");
     }
@@ -246,8 +298,11 @@ class TraceCommandsTest {
     Answer recalls = wide.ask(Query.ofForm("recalls").with("part", "KIT").with("lot", "k"));
     assertThat(recalls.requireComplete().findings()).isEqualTo(many + 1);
     Answer screen = wide.ask(Query.ofForm("screen").with("topic", "origin"));
-    assertThat(screen.requireComplete().findings()).as("KIT's V-7, and the unknown NAIL").isEqualTo(2);
+    assertThat(screen.requireComplete().findings())
+        .as("KIT's V-7, and the unknown NAIL")
+        .isEqualTo(2);
     assertThat(screen.rows()).hasSizeGreaterThan(3);
-    assertThatThrownBy(() -> wide.ask(Query.ofForm("screen"))).hasMessageContaining("takes the parameters");
+    assertThatThrownBy(() -> wide.ask(Query.ofForm("screen")))
+        .hasMessageContaining("takes the parameters");
   }
 }
