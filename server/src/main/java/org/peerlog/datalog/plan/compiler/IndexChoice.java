@@ -1,5 +1,6 @@
 package org.peerlog.datalog.plan.compiler;
 
+import org.peerlog.datalog.language.ast.Term;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.peerlog.datalog.language.ast.Declaration;
@@ -9,6 +10,7 @@ import org.peerlog.datalog.memory.Fuel;
 
 /**
  * The index whose leading columns an atom binds most of, and how many that is. None means a scan.
+ * Of two that tie, it is one that allows a skip scan.
  */
 record IndexChoice(Index index, int keyWidth) {
   static IndexChoice best(Declaration declaration, Literal.Atom atom, Set<String> bound) {
@@ -20,11 +22,21 @@ record IndexChoice(Index index, int keyWidth) {
         width++;
       }
       Fuel.spend(1L + width / 4, 0);
-      if (width > best.keyWidth) {
-        best = new IndexChoice(index, width);
+      var choice = new IndexChoice(index, width);
+      if (width > best.keyWidth
+          || (width == best.keyWidth && choice.allowsSkipScan(atom) && !best.allowsSkipScan(atom))) {
+        best = choice;
       }
     }
     return best;
+  }
+
+  /** Whether the atom wants only the column that follows the key. */
+  private boolean allowsSkipScan(Literal.Atom atom) {
+    return keyWidth > 0
+        && index.columns().stream()
+            .skip(keyWidth + 1L)
+            .allMatch(column -> atom.arguments().get(column) instanceof Term.Variable each && each.isAnonymous());
   }
 
   /** Whether the atom would be a lookup and not a scan, if these variables were bound. */
