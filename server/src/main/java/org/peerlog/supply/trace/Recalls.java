@@ -41,6 +41,7 @@ public final class Recalls extends Trace {
 
   private static final String WALK =
       """
+      form_row(0, P, M, L, "", "", "", "", "", "", "") :- form_lot(P, L, M).
       form_row(1, P, M, L, Kind, V1, V2, V3, V4, V5, V6) :-
           form_lot(P, L, M), form__lot@M(P, Kind, V1, V2, V3, V4, V5, V6, L).
       form_row(4, Id, P, M, K, Kind, "", "", "", "", "") :- own_notice(Id, P, M, K, Kind).

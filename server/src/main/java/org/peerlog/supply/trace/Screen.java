@@ -39,6 +39,7 @@ public final class Screen extends Trace {
 
   private static final String WALK =
       """
+      form_row(0, P, M, "", "", "", "", "", "", "", "") :- form_part(P, M).
       form_row(1, P, M, "*", Kind, V1, V2, V3, V4, V5, V6) :-
           form_part(P, M), form__declared@M(P, Kind, V1, V2, V3, V4, V5, V6, %1$s).
       form_row(4, K, List, "", "", "", "", "", "", "", "") :- restricts(%1$s, K, List).

@@ -49,6 +49,12 @@ public abstract sealed class Trace permits Recalls, Screen {
           form_start(P, L, Customer, IsShipped), K = upper(trim(L)).
       """;
 
+  /**
+   * It adds nothing to the records. But the engine pulls a walk from the query's private starts only
+   * if the first two rules are that row's and the record's.
+   */
+  private static final int REACHED = 0;
+
   private static final int RECORD = 1;
   private static final int START = 2;
   private static final int SUPPLIER = 3;
@@ -129,6 +135,9 @@ public abstract sealed class Trace permits Recalls, Screen {
 
   public final void add(Row row) {
     int tag = row.leadingSmallNumber();
+    if (tag == REACHED) {
+      return;
+    }
     if (tag == RECORD) {
       records.add(graph.number(row.columns(1, 3)), row.columns(4, 7));
       return;
