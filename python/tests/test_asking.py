@@ -30,6 +30,14 @@ def test_only_a_complete_audit_with_no_findings_has_passed(demo, acme):
         bool(acme.audit("K-7731"))
 
 
+def test_a_recall_names_the_customer_and_a_screen_its_values(acme):
+    affected = acme.recalls().to_pandas().query("Status == 'affected'")
+    assert affected[["Lot", "Customer"]].to_numpy().tolist() == [["SN-101", "Northern Air"]]
+    assert "N-17" not in str(acme.recalls("K-7731", "sn-102").rows)
+    assert acme.screen("origin").values["Ruritania"] == 1
+    assert "Ruritania" not in acme.screen("origin", "CARGO-HOOK").values
+
+
 def test_an_incomplete_answer_raises_unless_it_is_allowed(acme):
     query = 'm(smelt). m(nobody). ?- m(M), status@M("ZINC", S).'
     with pytest.raises(peerlog.IncompleteError, match="nobody: unknown_peer"):

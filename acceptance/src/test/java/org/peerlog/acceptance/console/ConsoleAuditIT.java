@@ -86,6 +86,32 @@ class ConsoleAuditIT extends ConsoleFixture {
   }
 
   @Test
+  void aRecallNamesTheCustomerAndItsProofTheWayToTheHeat() {
+    console.open(asAuditor() + ASK_LINK);
+    console.button("Recalls").click();
+    console.button("Ask").click();
+    console.awaitVerdict(FINDINGS);
+
+    console.filter("HEAT-101");
+    assertThat(console.rows()).containsText(new String[] {"Northern Air"});
+    console.rows().click();
+    assertThat(console.find(".proof"))
+        .containsText("smelt has issued the notice N-17 for lot HEAT-101 of NICKEL-718");
+  }
+
+  @Test
+  void aScreenShowsEveryDeclaredValue() {
+    console.open(asAuditor() + ASK_LINK);
+    console.button("Screening").click();
+    console.button("Ask").click();
+    console.awaitVerdict(FINDINGS);
+
+    assertThat(console.verdict()).containsText("Ruritania (1)");
+    console.filter("embargo");
+    assertThat(console.rows()).containsText(new String[] {"COBALT"});
+  }
+
+  @Test
   void onlyAnAuditWithRowsAndNoFindingsLooksLikeAPass() {
     console.open(asAuditor() + AUDIT_LINK);
     assertThat(console.verdict()).hasClass("verdict alert");

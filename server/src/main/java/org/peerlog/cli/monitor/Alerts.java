@@ -71,7 +71,8 @@ final class Alerts {
         cell ->
             cell.apply("Status").equals(UNKNOWN)
                 ? ""
-                : "notice %s of %s (%s)".formatted(cell.apply("Notice"), cell.apply("Issuer"), cell.apply("Kind")),
+                : "notice %s of %s (%s)"
+                    .formatted(cell.apply("Notice"), cell.apply("Issuer"), cell.apply("Kind")),
         cell ->
             cell.apply("Status").equals(UNKNOWN)
                 ? List.of()
@@ -82,7 +83,8 @@ final class Alerts {
                             cell.apply("Lot"),
                             cell.apply("Customer").isEmpty()
                                 ? ""
-                                : " for " + cell.apply("Customer"), cell.apply("PartLot"))));
+                                : " for " + cell.apply("Customer"),
+                            cell.apply("PartLot"))));
   }
 
   /** Likewise. */

@@ -58,7 +58,10 @@ public final class TraceRules {
   private static final List<String> TABLES =
       List.of("lot_input", "lot_spelling", "notice", "declaration");
 
-  /** Each {@code max} stands for the packing fold, as in {@link DossierRules}. */
+  /**
+   * Each {@code max} stands for the packing fold, as in {@link DossierRules}. {@code
+   * form__ever_input} is two skip scans, so its cost does not grow with the part's lots.
+   */
   private static final Program RULES =
       FormRelations.parseForFree(
           """
@@ -86,8 +89,7 @@ public final class TraceRules {
               form__input(P, L, C, S, M, K, W), not form__bill_line(P, C, S, _).
           form__recorded(P, L, C, S, W) :- lot_input(P, L, C, S, W).
           form__recorded(P, L, C, S, W) :- lot_spelling(P, L, Written), lot_input(P, Written, C, S, W).
-          form__ever_input(P, C, S) :- form__ever_part(P, C), lot_input(P, _, C, S, _).
-          form__ever_part(P, C) :- lot_input(P, _, C, _, _).
+          form__ever_input(P, C, S) :- lot_input(P, _, C, _, _), lot_input(P, _, C, S, _).
           form__answers_for(S, self) :- outside(S).
           form__answers_for(S, S) :- not outside(S).
 

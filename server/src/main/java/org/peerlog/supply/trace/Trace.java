@@ -50,8 +50,8 @@ public abstract sealed class Trace permits Recalls, Screen {
       """;
 
   /**
-   * It adds nothing to the records. But the engine pulls a walk from the query's private starts only
-   * if the first two rules are that row's and the record's.
+   * It adds nothing to the records. But the engine pulls a walk from the query's private starts
+   * only if the first two rules are that row's and the record's.
    */
   private static final int REACHED = 0;
 

@@ -1,11 +1,11 @@
 package org.peerlog.datalog.plan.compiler;
 
-import org.peerlog.datalog.language.ast.Term;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.language.ast.Literal;
+import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.datalog.memory.Fuel;
 
 /**
@@ -24,7 +24,9 @@ record IndexChoice(Index index, int keyWidth) {
       Fuel.spend(1L + width / 4, 0);
       var choice = new IndexChoice(index, width);
       if (width > best.keyWidth
-          || (width == best.keyWidth && choice.allowsSkipScan(atom) && !best.allowsSkipScan(atom))) {
+          || (width == best.keyWidth
+              && choice.allowsSkipScan(atom)
+              && !best.allowsSkipScan(atom))) {
         best = choice;
       }
     }
@@ -36,7 +38,10 @@ record IndexChoice(Index index, int keyWidth) {
     return keyWidth > 0
         && index.columns().stream()
             .skip(keyWidth + 1L)
-            .allMatch(column -> atom.arguments().get(column) instanceof Term.Variable each && each.isAnonymous());
+            .allMatch(
+                column ->
+                    atom.arguments().get(column) instanceof Term.Variable each
+                        && each.isAnonymous());
   }
 
   /** Whether the atom would be a lookup and not a scan, if these variables were bound. */
