@@ -26,17 +26,15 @@ import org.peerlog.peer.store.rocks.facts.SortKeys;
  * they are sorted for an index when it is first read. A relation that is not stored has no rows.
  */
 public final class StagedSnapshot implements Snapshot {
-  private static final byte[] EVERY_KEY = {};
-
   private final Program program;
-  private final Snapshot stored;
+  private final RecordingSnapshot stored;
   private final Map<String, RelationDifference> differences;
   private final SortSpace space;
   private final Map<Index, Overlay> overlays = new HashMap<>();
 
   StagedSnapshot(
       Program program,
-      Snapshot stored,
+      RecordingSnapshot stored,
       Map<String, RelationDifference> differences,
       SortSpace space) {
     this.program = program;
@@ -67,6 +65,16 @@ public final class StagedSnapshot implements Snapshot {
       widened.add(now.withDefaults(rows.row()), null);
     }
     return widened.sorted();
+  }
+
+  /** Whether {@link #all} would give a row. It seldom reads one. */
+  public boolean hasRows(String relation) {
+    return (FactRows.declaration(program, relation) instanceof Declaration declared
+            && !(differences.get(relation) instanceof RelationDifference changes
+                && changes.removed.count() > 0)
+            && inStore(declared.indexes().getFirst()) instanceof Index index
+            && stored.hasFacts(index))
+        || all(relation).next();
   }
 
   /** The first row with that value in a column that passes a test, if there is one. */
@@ -159,6 +167,7 @@ public final class StagedSnapshot implements Snapshot {
   }
 
   private Overlay overlay(Index index) {
+    stored.noteRead(index.relation()); // An overlay may hold stored rows.
     return overlays.computeIfAbsent(index, Overlay::new);
   }
 
@@ -180,10 +189,13 @@ public final class StagedSnapshot implements Snapshot {
     /** Null if the store has no such index. Every row then counts as added. */
     private final @Nullable Index inStore;
 
+    private final boolean isStoreEmpty;
+
     Overlay(Index index) {
       String relation = index.relation();
       columns = index.columns();
       inStore = inStore(index);
+      isStoreEmpty = inStore != null && stored.isEmpty(inStore);
       if (inStore != null && differences.get(relation) instanceof RelationDifference changes) {
         added = lookupIn(changes.added);
         removed = lookupIn(changes.removed);
@@ -223,7 +235,7 @@ public final class StagedSnapshot implements Snapshot {
       byte[] prefix = prefixOf(key);
       boolean hasRemoved = !removed.page(prefix, null).isEmpty();
       Page page = Page.EMPTY;
-      if (inStore != null) {
+      if (inStore != null && !isStoreEmpty) {
         page =
             isDistinct && !hasRemoved
                 ? stored.readDistinct(inStore, key)
@@ -264,7 +276,9 @@ public final class StagedSnapshot implements Snapshot {
   }
 
   private static byte[] prefixOf(Value[] key) {
-    return key.length == 0 ? EVERY_KEY : SortKeys.leading(SortKeys.of(key, 0), key.length);
+    return key.length == 0
+        ? SortedKeys.EVERY_KEY
+        : SortKeys.leading(SortKeys.of(key, 0), key.length);
   }
 
   @Override

@@ -32,6 +32,9 @@ import org.peerlog.peer.store.rocks.read.ScanCache;
  * Nothing pins a version, so that is what keeps compaction from making a page wrong.
  */
 final class RocksSnapshot implements Snapshot {
+  /** A small write reads each key several times. A load would only empty the queries' cache. */
+  private static final int MOST_CACHED_FOR_A_WRITE = 1000;
+
   private final StoreState state;
   private final ChangeFeed feed;
   private final long version;
@@ -43,6 +46,8 @@ final class RocksSnapshot implements Snapshot {
 
   /** Between those reads, it may look another value up. */
   private HashIndex.@Nullable KeyRecord recordBefore;
+
+  private long scansForWrite;
 
   RocksSnapshot(StoreState state, long version, Schema schema, Schema currentSchema) {
     this.state = state;
@@ -133,12 +138,17 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public Page read(Index index, Value[] key) {
-    return read(index, key, /* distinct= */ false);
+    return read(index, key, /* distinct= */ false, /* isOfAQuery= */ true);
   }
 
   @Override
   public Page readDistinct(Index index, Value[] key) {
-    return read(index, key, /* distinct= */ true);
+    return read(index, key, /* distinct= */ true, /* isOfAQuery= */ true);
+  }
+
+  @Override
+  public Page readForWrite(Index index, Value[] key, boolean isDistinct) {
+    return read(index, key, isDistinct, /* isOfAQuery= */ false);
   }
 
   @Override
@@ -147,15 +157,44 @@ final class RocksSnapshot implements Snapshot {
         && (!seen.isEmpty || isUnchanged(KeyHashes.ofRelation(index.relation()), seen.version))) {
       return seen.isEmpty;
     }
+    return surveyAnew(index) instanceof IndexSurvey now && now.isEmpty;
+  }
+
+  @Override
+  public boolean hasFacts(Index index) {
+    if (schema.surveys().get(index.ordinal()) instanceof IndexSurvey seen
+        && isUnchanged(seen.keyHashOfSample, seen.version)) {
+      return seen.hasFacts;
+    }
+    return surveyAnew(index) instanceof IndexSurvey now && now.hasFacts;
+  }
+
+  @Override
+  public boolean mayHaveInLead(Index index, char mark, Runnable pause) {
+    StoredIndex stored = schema.index(index.ordinal());
+    Runnable between =
+        () -> {
+          pause.run();
+          state.checkReadable(version);
+        };
+    try {
+      return !state.hasWrittenSince(version, stored)
+          || stored.leadMarks().mayHave(mark, state.database(), stored, version, between);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  private @Nullable IndexSurvey surveyAnew(Index index) {
     if (version != state.progress().lastVersion()) {
-      return false;
+      return null;
     }
     try {
       var survey = new IndexSurvey(index, read(index, Value.NONE), version);
       schema.surveys().set(index.ordinal(), survey);
-      return survey.isEmpty;
+      return survey;
     } catch (UnreadableException _) {
-      return false; // The lookup will meet that too, if it needs the disk.
+      return null; // The lookup will meet that too, if it needs the disk.
     }
   }
 
@@ -202,7 +241,7 @@ final class RocksSnapshot implements Snapshot {
         page.resume() == null ? null : () -> leadsFrom(index, page.resume()));
   }
 
-  private Page read(Index index, Value[] key, boolean distinct) {
+  private Page read(Index index, Value[] key, boolean distinct, boolean isOfAQuery) {
     StoredIndex stored = schema.index(index.ordinal());
     Page page = null;
     if (key.length > 0) {
@@ -216,7 +255,7 @@ final class RocksSnapshot implements Snapshot {
     }
     if (page == null) {
       byte[] prefix = Events.prefix(stored.id(), key);
-      return scan(stored, Snapshot.keyHash(index, key), prefix, prefix, distinct);
+      return scan(stored, Snapshot.keyHash(index, key), prefix, prefix, distinct, isOfAQuery);
     }
     try {
       state.checkReadable(version);
@@ -256,17 +295,26 @@ final class RocksSnapshot implements Snapshot {
     }
   }
 
-  private Page scan(StoredIndex index, int keyHash, byte[] prefix, byte[] from, boolean distinct) {
+  private Page scan(
+      StoredIndex index,
+      int keyHash,
+      byte[] prefix,
+      byte[] from,
+      boolean distinct,
+      boolean isOfAQuery) {
     Heartbeat.beat();
     try {
-      Scan facts = state.scans().read(index, keyHash, prefix, from, version);
+      Scan facts =
+          isOfAQuery || scansForWrite++ < MOST_CACHED_FOR_A_WRITE
+              ? state.scans().read(index, keyHash, prefix, from, version, isOfAQuery)
+              : Scan.of(state.database(), index, prefix, from, version);
       state.checkReadable(version);
       facts = distinct ? facts.distinctAfter(prefix) : facts;
       byte[] resume = facts.resume();
       return new Page(
           facts.cells(index),
           facts.events().size(),
-          resume == null ? null : () -> scan(index, keyHash, prefix, resume, distinct));
+          resume == null ? null : () -> scan(index, keyHash, prefix, resume, distinct, isOfAQuery));
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }
