@@ -29,7 +29,7 @@ import org.peerlog.client.Verdict;
 final class Alerts {
   private static final String RECALLS = "recalls";
   private static final String UNKNOWN = "unknown";
-  private static final int MOST_NAMED = 100;
+  private static final int MOST_NAMED = 20;
 
   /**
    * @param form {@code recalls}, or {@code screen} and its topic
