@@ -11,7 +11,8 @@ import org.peerlog.supply.form.Result;
 
 /** What a record comes to. Only a complete audit with no findings is a pass. */
 record Conclusion(Kind kind, String sentence) {
-  private static final Set<String> AUDITS = Set.of("upstream", "portfolio", "products");
+  private static final Set<String> AUDITS =
+      Set.of("upstream", "portfolio", "products", "recalls", "screen");
 
   enum Kind {
     PASSED,

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
@@ -46,6 +47,11 @@ public interface Form {
   default boolean fits(Program program) {
     return !StandardRelease.isTooOldForForms(program);
   }
+
+  /**
+   * @throws IllegalArgumentException if the asked peer's facts leave the form no meaning
+   */
+  default void check(Snapshot origin) {}
 
   default String name() {
     return saved().name();

@@ -11,6 +11,7 @@ import java.util.function.IntUnaryOperator;
 import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.engine.collection.Longs;
 import org.peerlog.datalog.engine.collection.RowLog;
+import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
@@ -127,19 +128,29 @@ final class Products {
 
   Listing list(int set) {
     var lister = new Lister();
-    sets.forEach(set, lister::add);
+    var name = new Row();
+    sets.forEach(set, place -> lister.add(names.get(locationsOfNames.get(place), name)));
     lister.endText();
     return new Listing(lister.count, lister.texts);
   }
 
-  private final class Lister {
+  /** Likewise, for products that are not among these. */
+  static List<Text> listsOf(List<Value> products) {
+    Fuel.spend(products.size(), 0);
+    var lister = new Lister();
+    products.stream()
+        .map(Products::listed)
+        .forEach(name -> lister.add(new Row(name, 0, name.length)));
+    lister.endText();
+    return lister.texts;
+  }
+
+  private static final class Lister {
     final List<Text> texts = new ArrayList<>(1);
     int count;
     private final ByteWriter text = new ByteWriter(64);
-    private final Row name = new Row();
 
-    void add(int place) {
-      names.get(locationsOfNames.get(place), name);
+    void add(Row name) {
       if (count > 0 && text.size() + SEPARATOR.length + name.length() > SizeLimits.TEXT_BYTES) {
         endText();
       } else if (count > 0) {
