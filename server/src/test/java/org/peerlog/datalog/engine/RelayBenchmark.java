@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.peerlog.datalog.directory.Directory;
@@ -42,7 +43,9 @@ import org.peerlog.datalog.transport.Seals;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
+import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Writes;
+import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.supply.sweep.SweepGuard;
 
@@ -64,7 +67,9 @@ import org.peerlog.supply.sweep.SweepGuard;
  * gives the audit the modes of the standard rules. {@code -Dstream} chooses the first run's audits,
  * and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the machines unequal. {@code
  * -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first
- * on its link in a turn, and for ending a sleep.
+ * on its link in a turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its
+ * subject's maker, and {@code -Dcertifiers=false} has no member ask one. A seventh number in a run
+ * is the stream of its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -84,6 +89,13 @@ public final class RelayBenchmark implements Snapshots {
   private static final Audits.Subjects SUBJECTS =
       Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
 
+  private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
+  private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
+
+  /** The last frames of an audit may wait so long for company. */
+  private static final long TRAILING_MICROS = 60_000_000;
+
+  private final Map<String, Long> framesByKind = new TreeMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::micros).thenComparingLong(Event::number));
@@ -109,7 +121,7 @@ public final class RelayBenchmark implements Snapshots {
     directory = EngineBenchmark.directoryOf(nodes);
     directory
         .peers()
-        .forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules() + MODES)));
+        .forEach(peer -> programs.add(Program.parse(rulesOf(peer) + MODES)));
     IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
@@ -118,6 +130,14 @@ public final class RelayBenchmark implements Snapshots {
     }
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
+  }
+
+  private static String rulesOf(Peer peer) {
+    Practice own = WORLD.practice(peer.id());
+    String certifier = HAS_CERTIFIERS ? own.certifier() : null;
+    return new Practice(
+            own.substitutes(), own.routing(), own.standards(), own.waivers(), certifier, own.certifies())
+        .rules();
   }
 
   public static void main(String[] arguments) {
@@ -173,21 +193,27 @@ public final class RelayBenchmark implements Snapshots {
     int count = (int) run[5];
     waits.clear();
     frames = 0;
+    framesByKind.clear();
     packets = 0;
     machines.forEach(each -> each.busyMicros = 0);
     long learningBefore = pathEvents().getOrDefault(Hints.Event.FRAMES, 0L);
-    var audits = new Audits(WORLD, SUBJECTS, stream++);
+    var audits = new Audits(WORLD, SUBJECTS, run.length > 6 ? (long) run[6] : stream++);
     long began = micros;
     long due = began;
     for (int i = 0; i < count; i++) {
       due += (long) (random.nextExponential() / run[0] * 1e6);
-      Ask ask = audits.next();
+      Ask drawn = audits.next();
+      Ask ask = IS_AT_MAKER ? Ask.audit(Parts.maker(drawn.subject()), drawn.subject()) : drawn;
       at(due, () -> ask(ask));
     }
     runWhile(() -> waits.size() < count);
+    long end = micros + TRAILING_MICROS;
+    at(end, () -> {});
+    runWhile(() -> micros < end);
+    framesByKind.replaceAll((_, all) -> Math.round((double) all / count));
     waits.sort(null);
     long lasted = due - began;
-    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
+    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit %s, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
         .formatted(
             waits.stream().mapToLong(wait -> wait).average().orElseThrow(),
             waits.get(count / 2),
@@ -196,6 +222,7 @@ public final class RelayBenchmark implements Snapshots {
             waits.getLast(),
             100.0 * waits.stream().filter(wait -> wait > 1000).count() / count,
             frames / count,
+            framesByKind,
             packets / 2 / count,
             100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
             machines.stream()
@@ -318,6 +345,7 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void send(int to, byte[] frame) {
       frames++;
+      framesByKind.merge(Codec.decode(frame).getClass().getSimpleName(), 1L, Long::sum);
       lastFrameAt = micros;
       spendOnFrame(writtenTo.add(to));
       double millis = (roundTrip + random.nextDouble() * jitter) / 2;
