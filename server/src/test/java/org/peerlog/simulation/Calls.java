@@ -39,7 +39,7 @@ final class Calls {
   void sent(int from, Message message) {
     switch (message) {
       case Message.Work work -> note(work, work.id(), from, calleesIn(work.batch()));
-      case Message.Visit visit ->
+      case Message.TableCalls visit ->
           note(visit, visit.id(), from, peersIn(WalkEntries.read(visit.calls())));
       case Message.Report report -> {
         note(report, 0, from, calleesIn(report.batch()));

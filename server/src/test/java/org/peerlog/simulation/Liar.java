@@ -245,7 +245,7 @@ final class Liar {
     }
     if (message instanceof Message.Work work) {
       overhear(new Overheard(known, message, from, to, work.id()), work.batch());
-    } else if (message instanceof Message.Visit visit) {
+    } else if (message instanceof Message.TableCalls visit) {
       overhear(new Overheard(known, message, from, to, visit.id()), asBatch(known, visit));
     } else if (message instanceof Message.Bundle bundle) {
       var checks = new Overheard(known, message, from, to, 0);
@@ -338,7 +338,7 @@ final class Liar {
         return false;
       }
       case VISIT -> {
-        if (!(heard.message instanceof Message.Visit visit)) {
+        if (!(heard.message instanceof Message.TableCalls visit)) {
           return false;
         }
         var madeUp =
@@ -349,7 +349,7 @@ final class Liar {
                 Row.EMPTY);
         inject(
             heard.to,
-            new Message.Visit(
+            new Message.TableCalls(
                 visit.query(),
                 visit.attempt(),
                 visit.id(),
@@ -407,7 +407,7 @@ final class Liar {
   }
 
   /** The calls of a visit as a site would send them, so that every other lie is tried on them. */
-  private byte[] asBatch(Known known, Message.Visit visit) {
+  private byte[] asBatch(Known known, Message.TableCalls visit) {
     Route route = Terms.decode(known.terms).route();
     WalkShape shape = WalkShape.decode(visit.shape());
     CallHeader header =

@@ -157,7 +157,7 @@ final class Wiretap {
     if (message instanceof Message.Work work) {
       offers.read(work, to);
     }
-    if (message instanceof Message.Visit visit) {
+    if (message instanceof Message.TableCalls visit) {
       visits++;
       offers.queries.add(visit.query());
     }

@@ -268,7 +268,8 @@ public final class Engine {
           sites.receive(node, work);
         }
       }
-      case Message.Visit visit -> sites.receive(node, visit);
+      case Message.TableCalls visit -> sites.receive(node, visit);
+      case Message.OfVisit _ -> {}
       case Message.Bundle bundle -> {
         if (node == context.node() || !isCoordinatedHere(bundle)) {
           sites.receive(node, bundle);

@@ -85,7 +85,7 @@ final class Sites {
     }
   }
 
-  void receive(int origin, Message.Visit visit) {
+  void receive(int origin, Message.TableCalls visit) {
     if (slots.findOrOpen(origin, visit) instanceof SiteSlot slot && slot.originNode == origin) {
       slots.reportFault(slot);
       if (slot.site != null && visit.isWide()) {
@@ -332,7 +332,7 @@ final class Sites {
         slot.site.receive(sender, message);
         if (message instanceof Message.Work work) {
           slot.turns.extendPath(work.criticalPath());
-        } else if (message instanceof Message.Visit visit) {
+        } else if (message instanceof Message.TableCalls visit) {
           slot.turns.extendPath(visit.criticalPath());
         }
         slot.turns.ready();

@@ -38,7 +38,7 @@ class DirectCallsTest {
     var visits = new AtomicInteger();
     peers.tamper(
         message -> {
-          visits.addAndGet(message instanceof Message.Visit ? 1 : 0);
+          visits.addAndGet(message instanceof Message.TableCalls ? 1 : 0);
           return message;
         });
     for (int i = 0; i < 2; i++) { // The first query shows the origin that the network is slow.

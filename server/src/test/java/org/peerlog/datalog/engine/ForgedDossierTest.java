@@ -89,7 +89,7 @@ class ForgedDossierTest {
 
   /** Visits are made wide, so that no site forwards a call by itself. */
   private Message altered(Message message, UnaryOperator<List<Entry>> lie) {
-    if (message instanceof Message.Visit visit) {
+    if (message instanceof Message.TableCalls visit) {
       return PulledWalkTest.widened(visit);
     }
     if (!(message instanceof Message.Report report

@@ -42,7 +42,7 @@ class PulledWalkTest {
 
     // As in a round of many nodes, where no site forwards a call itself.
     peers.tamper(
-        message -> note(message instanceof Message.Visit visit ? widened(visit) : message));
+        message -> note(message instanceof Message.TableCalls visit ? widened(visit) : message));
 
     assertThat(peers.asAuditor(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     assertThat(visitedPeers()).containsExactlyInAnyOrder(1, 2, 3, 4);
@@ -222,7 +222,7 @@ class PulledWalkTest {
   void aLostNodeCostsOnlyTheVisitsThatItOwed() {
     Peers peers = consortium(OPEN);
     peers.tamper(
-        message -> note(message instanceof Message.Visit visit ? widened(visit) : message));
+        message -> note(message instanceof Message.TableCalls visit ? widened(visit) : message));
     peers.hold((_, to) -> to == 2 * D);
     Peers.Answer answer = peers.start(AUDIT, false, false);
     peers.pass(50);
@@ -348,7 +348,7 @@ class PulledWalkTest {
             OPEN + "bom(none, none, c). status(rib, good).",
             OPEN + "bom(none, none, d). status(spar, bad).");
     peers.tamper(
-        message -> note(message instanceof Message.Visit visit ? widened(visit) : message));
+        message -> note(message instanceof Message.TableCalls visit ? widened(visit) : message));
     peers.hold((_, to) -> to / 2 == C);
     Peers.Answer answer = peers.start(AUDIT, false, false);
     peers.pass(7);
@@ -361,8 +361,8 @@ class PulledWalkTest {
 
   private List<Integer> visitedPeers() {
     return sent.stream()
-        .filter(Message.Visit.class::isInstance)
-        .flatMap(visit -> WalkEntries.read(((Message.Visit) visit).calls()).stream())
+        .filter(Message.TableCalls.class::isInstance)
+        .flatMap(visit -> WalkEntries.read(((Message.TableCalls) visit).calls()).stream())
         .map(WalkEntries.Entry::peer)
         .toList();
   }
@@ -381,8 +381,8 @@ class PulledWalkTest {
     return message;
   }
 
-  static Message widened(Message.Visit visit) {
-    return new Message.Visit(
+  static Message widened(Message.TableCalls visit) {
+    return new Message.TableCalls(
         visit.query(),
         visit.attempt(),
         visit.id(),

@@ -144,7 +144,7 @@ class RecordedFramesTest {
     if (message instanceof Message.Opening opening && opening.terms().length > 0) {
       fields.add("terms", Terms.decode(opening.terms()));
     }
-    if (message instanceof Message.Visit visit && visit.shape().length > 0) {
+    if (message instanceof Message.TableCalls visit && visit.shape().length > 0) {
       WalkShape shape = WalkShape.decode(visit.shape());
       fields.add("shape", shape);
       var calls = new WalkEntry(visit.calls(), visit.calls().length, shape.bindingWidth());

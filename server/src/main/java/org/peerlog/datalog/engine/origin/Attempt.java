@@ -417,7 +417,7 @@ final class Attempt {
     WalkStart start = requireNonNull(walk).start;
     send(
         to.node,
-        new Message.Visit(
+        new Message.TableCalls(
             query,
             id,
             message,

@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
@@ -15,6 +16,7 @@ import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Row;
 
 /**
  * All the cryptography of paths: HMAC-SHA-256 for keys and tickets, and AES-128-GCM for replies.
@@ -28,6 +30,9 @@ final class Tickets {
 
   /** A reply has room for a multiple of so many successors. */
   private static final int PADDING = 4;
+
+  /** A link's binding may also use the room of the successors that it lacks. */
+  private static final int BINDING_BYTES = 48;
 
   private @Nullable Mac mac;
   private @Nullable Cipher cipher;
@@ -45,6 +50,13 @@ final class Tickets {
   record Pair(Ticket ofCall, Ticket ofAnswerAndCall) {}
 
   record Successor(SubgoalId link, Ticket ticket) {}
+
+  /**
+   * What the reply to a visit's check says of a link. The origin calls it as any other subgoal.
+   *
+   * @param binding of the walk's goal at the link's peer; its width has not been checked
+   */
+  record OpenLink(List<Successor> called, Row binding) {}
 
   /** The node's secret has other uses, and any member may choose a subgoal. */
   static byte[] secretForPaths(byte[] nodeSecret) {
@@ -69,33 +81,65 @@ final class Tickets {
    * @param room at least as many as are called. The reply's length depends on this alone.
    */
   byte[] lock(Ticket ticket, long nonce, List<Successor> called, int room) {
-    int padded = Math.ceilDiv(Math.max(1, room), PADDING) * PADDING;
+    return encrypt(ticket, nonce, write(called), bytesFor(room));
+  }
+
+  /** The same for a visit's check. Null if the binding is too long for the one size. */
+  byte @Nullable [] lock(Ticket ticket, long nonce, OpenLink link, int room) {
+    ByteWriter plain = write(link.called).putRow(link.binding);
+    int length = bytesFor(room) + BINDING_BYTES;
+    return plain.size() > length ? null : encrypt(ticket, nonce, plain, length);
+  }
+
+  /** Null unless the reply was locked under this ticket, and is well formed. */
+  @Nullable List<Successor> unlock(Ticket ticket, long nonce, byte[] reply) {
+    return decrypt(ticket, nonce, reply, Tickets::readSuccessors);
+  }
+
+  /** The same for a visit's check. */
+  @Nullable OpenLink unlockOpenLink(Ticket ticket, long nonce, byte[] reply) {
+    return decrypt(
+        ticket, nonce, reply, in -> new OpenLink(readSuccessors(in), in.getRow(new Row())));
+  }
+
+  private static int bytesFor(int successors) {
+    return 1 + Math.ceilDiv(Math.max(1, successors), PADDING) * PADDING * SUCCESSOR_BYTES;
+  }
+
+  private static ByteWriter write(List<Successor> called) {
     var out = new ByteWriter(256).putByte(called.size());
     for (Successor each : called) {
       each.ticket.writeTo(out.putFixedInt(each.link.peer()).putLong(each.link.id()));
     }
+    return out;
+  }
+
+  private static List<Successor> readSuccessors(ByteReader in) {
+    List<Successor> called = new ArrayList<>(1);
+    for (int left = in.getInt(TailCalls.MOST); left > 0; left--) {
+      called.add(new Successor(new SubgoalId(in.getFixedInt(), in.getLong()), Ticket.readFrom(in)));
+    }
+    return called;
+  }
+
+  private byte[] encrypt(Ticket ticket, long nonce, ByteWriter plain, int length) {
     try {
       return cipher(Cipher.ENCRYPT_MODE, ticket, nonce)
-          .doFinal(Arrays.copyOf(out.toArray(), 1 + padded * SUCCESSOR_BYTES));
+          .doFinal(Arrays.copyOf(plain.toArray(), length));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM failed", e);
     }
   }
 
-  /** Null unless the reply was locked under this ticket, and is well formed. */
-  @Nullable List<Successor> unlock(Ticket ticket, long nonce, byte[] reply) {
+  private <T> @Nullable T decrypt(
+      Ticket ticket, long nonce, byte[] reply, Function<ByteReader, T> reader) {
     if (reply.length <= TAG_BYTES
-        || reply.length > TAG_BYTES + 1 + TailCalls.MOST * SUCCESSOR_BYTES) {
+        || reply.length > TAG_BYTES + bytesFor(TailCalls.MOST) + BINDING_BYTES) {
       return null;
     }
     try {
-      var in = new ByteReader(cipher(Cipher.DECRYPT_MODE, ticket, nonce).doFinal(reply));
-      List<Successor> called = new ArrayList<>(1);
-      for (int left = in.getInt(TailCalls.MOST); left > 0; left--) {
-        called.add(
-            new Successor(new SubgoalId(in.getFixedInt(), in.getLong()), Ticket.readFrom(in)));
-      }
-      return called;
+      return reader.apply(
+          new ByteReader(cipher(Cipher.DECRYPT_MODE, ticket, nonce).doFinal(reply)));
     } catch (AEADBadTagException | MalformedException _) {
       return null;
     } catch (GeneralSecurityException e) {

@@ -369,7 +369,7 @@ public final class Site {
           paths.beginMessage(work.criticalPath().hops(), batchBytes(work), query);
           router.receive(arrival.sender, work.batch());
         }
-        case Message.Visit visit -> {
+        case Message.TableCalls visit -> {
           paths.beginMessage(visit.criticalPath().hops(), batchBytes(visit), query);
           router.visits().take(visit);
         }
@@ -441,7 +441,7 @@ public final class Site {
   private static int batchBytes(Message.Ledgered message) {
     return switch (message) {
       case Message.Work work -> work.batch().length;
-      case Message.Visit visit -> visit.shape().length + visit.calls().length;
+      case Message.TableCalls visit -> visit.shape().length + visit.calls().length;
       case Message.PathReplies _, Message.Release _ -> 0;
     };
   }

@@ -75,7 +75,7 @@ final class Visits {
   }
 
   /** If {@link #isInVisit} afterwards, it must be given again. */
-  void take(Message.Visit visit) {
+  void take(Message.TableCalls visit) {
     if (unfinished == null) {
       CallHeader header = headerOf(visit);
       int width = header.goal().adornment().given();
@@ -174,7 +174,7 @@ final class Visits {
     return walk;
   }
 
-  private CallHeader headerOf(Message.Visit visit) {
+  private CallHeader headerOf(Message.TableCalls visit) {
     if (lastHeader == null
         || lastHeader.address().inbox() != visit.inbox()
         || !Arrays.equals(lastShape, visit.shape())) {

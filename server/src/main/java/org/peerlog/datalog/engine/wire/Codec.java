@@ -50,7 +50,10 @@ public final class Codec {
   private static final int FINISH_ATTEMPT = 15;
   private static final int RENEW = 20;
   private static final int HOLD = 21;
-  private static final int VISIT = 22;
+  private static final int TABLE_CALLS = 22;
+  private static final int VISIT = 60;
+  private static final int VISIT_REPLY = 61;
+  private static final int ENDED_QUERIES = 62;
   private static final int RECALL = 30;
   private static final int RECALLED = 31;
   private static final int NOT_SERVING = 27;
@@ -68,7 +71,8 @@ public final class Codec {
 
   /** Whether an origin has gathered it. For a frame that is known to be well formed. */
   public static boolean isBundle(byte[] frame) {
-    return frame[KIND_OFFSET] == BUNDLE || frame[KIND_OFFSET] == VISIT;
+    int kind = frame[KIND_OFFSET];
+    return kind == BUNDLE || kind == TABLE_CALLS || kind == VISIT;
   }
 
   public byte[] encode(Message message) {
@@ -87,14 +91,22 @@ public final class Codec {
     switch (message) {
       case Message.Work work -> {
         out.putByte(WORK).putLong(work.id()).putBytes(work.terms());
-        put(work.criticalPath()).putVarint(work.millisLeft()).putBytes(work.batch());
+        put(work.criticalPath(), out).putVarint(work.millisLeft()).putBytes(work.batch());
       }
-      case Message.Visit visit -> {
-        out.putByte(VISIT).putLong(visit.id()).putBytes(visit.terms());
-        put(visit.criticalPath()).putVarint(visit.millisLeft()).putByte(visit.isWide() ? 1 : 0);
+      case Message.TableCalls visit -> {
+        out.putByte(TABLE_CALLS).putLong(visit.id()).putBytes(visit.terms());
+        put(visit.criticalPath(), out)
+            .putVarint(visit.millisLeft())
+            .putByte(visit.isWide() ? 1 : 0);
         out.putBytes(visit.shape()).putLong(visit.inbox()).putLong(visit.tag());
         out.putBytes(visit.calls());
       }
+      case Visit visit -> visit.writeTo(out.putByte(VISIT));
+      case VisitReply reply ->
+          reply.writeTo(
+              out.putByte(VISIT_REPLY),
+              mayCompress ? compressor.compress(reply.records()) : reply.records());
+      case EndedQueries ended -> EndedQueries.write(ended.queries(), out.putByte(ENDED_QUERIES));
       case Message.Release release ->
           out.putByte(RELEASE)
               .putLong(release.id())
@@ -102,7 +114,9 @@ public final class Codec {
               .putVarint(release.throughReport());
       case Message.Bundle bundle -> {
         out.putByte(BUNDLE).putBytes(bundle.terms());
-        put(bundle.criticalPath()).putVarint(bundle.millisLeft()).putByte(bundle.isWide() ? 1 : 0);
+        put(bundle.criticalPath(), out)
+            .putVarint(bundle.millisLeft())
+            .putByte(bundle.isWide() ? 1 : 0);
         encodeSealedBatches(bundle.sealedBatches());
         encodeLetters(bundle.letters());
       }
@@ -113,7 +127,7 @@ public final class Codec {
       case Message.Mapping mapping -> out.putByte(MAPPING).putBytes(mapping.steps());
       case Message.VersionPins versionPins -> {
         out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
-        encodeVersions(versionPins.versions());
+        encodeVersions(versionPins.versions(), out);
       }
       case Message.Report report -> encodeReport(report, mayCompress);
       case Message.Notice notice -> NoticeCodec.write(notice, out.putByte(NOTICE));
@@ -160,8 +174,8 @@ public final class Codec {
               criticalPath(in),
               in.getInt(),
               in.getBytes());
-      case VISIT ->
-          new Message.Visit(
+      case TABLE_CALLS ->
+          new Message.TableCalls(
               query,
               attempt,
               in.getLong(),
@@ -173,6 +187,9 @@ public final class Codec {
               in.getLong(),
               in.getLong(),
               in.getBytes());
+      case VISIT -> Visit.readFrom(query, attempt, in);
+      case VISIT_REPLY -> VisitReply.readFrom(query, attempt, in);
+      case ENDED_QUERIES -> new EndedQueries(EndedQueries.read(in));
       case RELEASE ->
           new Message.Release(query, attempt, in.getLong(), in.getInt(MAX_LEVEL), in.getInt());
       case BUNDLE ->
@@ -217,7 +234,7 @@ public final class Codec {
 
   private void encodeReport(Message.Report report, boolean mayCompress) {
     out.putByte(REPORT).putLong(report.site()).putVarint(report.sequence());
-    put(report.criticalPath());
+    put(report.criticalPath(), out);
     out.putVarint(report.consumed().length);
     for (long id : report.consumed()) {
       out.putLong(id);
@@ -239,15 +256,8 @@ public final class Codec {
     for (int level : report.waiting()) {
       out.putVarint(level);
     }
-    encodePeerWork(report.peers());
-    out.putVarint(report.failures().size());
-    for (Message.Failure failure : report.failures()) {
-      Missing missing = failure.missing();
-      out.putVarint(failure.level())
-          .putString(missing.peer())
-          .putVarint(REASONS.indexOf(missing.reason()))
-          .putString(missing.detail());
-    }
+    encodePeerWork(report.peers(), out);
+    encodeFailures(report.failures(), out);
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
     encodeSealedBatches(report.sealedBatches());
     encodePathNotes(report.paths());
@@ -262,16 +272,48 @@ public final class Codec {
     }
   }
 
-  private void encodeVersions(List<Message.Version> versions) {
+  static void encodeFailures(List<Message.Failure> failures, ByteWriter out) {
+    out.putVarint(failures.size());
+    for (Message.Failure failure : failures) {
+      Missing missing = failure.missing();
+      out.putVarint(failure.level())
+          .putString(missing.peer())
+          .putVarint(REASONS.indexOf(missing.reason()))
+          .putString(missing.detail());
+    }
+  }
+
+  static List<Message.Failure> failures(ByteReader in) {
+    return list(
+        in,
+        () ->
+            new Message.Failure(
+                in.getInt(MAX_LEVEL),
+                new Missing(
+                    in.getString(), REASONS.get(in.getInt(REASONS.size() - 1)), in.getString())));
+  }
+
+  static void encodeCheckedVersions(List<Message.CheckedVersion> versions, ByteWriter out) {
+    out.putVarint(versions.size());
+    for (Message.CheckedVersion each : versions) {
+      out.putVarint(each.peer()).putVarint(each.version()).putVarint(each.epoch());
+    }
+  }
+
+  static List<Message.CheckedVersion> checkedVersions(ByteReader in) {
+    return list(in, () -> new Message.CheckedVersion(in.getInt(), in.getVarint(), in.getVarint()));
+  }
+
+  static void encodeVersions(List<Message.Version> versions, ByteWriter out) {
     out.putVarint(versions.size());
     versions.forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
   }
 
-  private static List<Message.Version> versions(ByteReader in) {
+  static List<Message.Version> versions(ByteReader in) {
     return list(in, () -> new Message.Version(in.getInt(), in.getVarint()));
   }
 
-  private void encodePeerWork(List<Message.PeerWork> peers) {
+  static void encodePeerWork(List<Message.PeerWork> peers, ByteWriter out) {
     out.putVarint(peers.size());
     for (Message.PeerWork work : peers) {
       out.putVarint(work.peer())
@@ -330,7 +372,7 @@ public final class Codec {
     return messages;
   }
 
-  private static List<Message.PeerWork> peerWork(ByteReader in) {
+  static List<Message.PeerWork> peerWork(ByteReader in) {
     return list(in, () -> workOfOnePeer(in));
   }
 
@@ -360,20 +402,14 @@ public final class Codec {
   private void encodePathNotes(Message.PathNotes notes) {
     encodeLetters(notes.checks());
     encodeLetters(notes.replies());
-    out.putVarint(notes.versions().size());
-    for (Message.CheckedVersion each : notes.versions()) {
-      out.putVarint(each.peer()).putVarint(each.version()).putVarint(each.epoch());
-    }
+    encodeCheckedVersions(notes.versions(), out);
     out.putVarint(notes.reliedOn().size());
     notes.reliedOn().forEach(out::putVarint);
   }
 
   private static Message.PathNotes pathNotes(ByteReader in) {
     return new Message.PathNotes(
-        letters(in),
-        letters(in),
-        list(in, () -> new Message.CheckedVersion(in.getInt(), in.getVarint(), in.getVarint())),
-        list(in, in::getInt));
+        letters(in), letters(in), checkedVersions(in), list(in, in::getInt));
   }
 
   private void encodeLetters(List<Message.Letter> letters) {
@@ -406,16 +442,7 @@ public final class Codec {
       waiting[i] = in.getInt(MAX_LEVEL);
     }
     List<Message.PeerWork> peers = peerWork(in);
-    List<Message.Failure> failures =
-        list(
-            in,
-            () ->
-                new Message.Failure(
-                    in.getInt(MAX_LEVEL),
-                    new Missing(
-                        in.getString(),
-                        REASONS.get(in.getInt(REASONS.size() - 1)),
-                        in.getString())));
+    List<Message.Failure> failures = failures(in);
     long messages = in.getVarint();
     long bytes = in.getVarint();
     byte[] batch = in.getBytes();
@@ -463,7 +490,7 @@ public final class Codec {
         in, () -> new Message.SealedBatch(in.getInt(MAX_NODE), in.getLong(), in.getBytes()));
   }
 
-  private static <T> List<T> list(ByteReader in, Supplier<T> item) {
+  static <T> List<T> list(ByteReader in, Supplier<T> item) {
     int count = in.getCount();
     if (count == 0) {
       return List.of();
@@ -475,13 +502,13 @@ public final class Codec {
     return items;
   }
 
-  private ByteWriter put(CriticalPath path) {
+  static ByteWriter put(CriticalPath path, ByteWriter out) {
     return out.putVarint(path.hops())
         .putVarint(Math.min(Integer.MAX_VALUE, path.load().queuedMillis()))
         .putVarint(Math.min(Integer.MAX_VALUE, path.load().workedMillis()));
   }
 
-  private static CriticalPath criticalPath(ByteReader in) {
+  static CriticalPath criticalPath(ByteReader in) {
     return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), new Load(in.getInt(), in.getInt()));
   }
 }

@@ -36,11 +36,14 @@ public sealed interface Message {
   }
 
   /** May be the first message of an attempt to reach a node, and so has all that opens a site. */
-  sealed interface Opening extends Message {
+  sealed interface Opening extends Message permits Work, Bundle, TableCalls, VersionPins, Visit {
     byte[] terms();
 
     long millisLeft();
   }
+
+  /** Of a walk's exchange, which needs no site and is outside the ledger. */
+  sealed interface OfVisit extends Message permits Visit, VisitReply, EndedQueries {}
 
   /**
    * Subqueries and answers.
@@ -84,14 +87,15 @@ public sealed interface Message {
   }
 
   /**
-   * From the origin: the subgoals of its walk that are due at this node.
+   * From the origin: subgoals of its walk that have no record, and so need a site. Before wire
+   * version {@link Visit#FIRST_WIRE_VERSION}, all of a walk's subgoals travel so.
    *
    * @param isWide as in a {@link Bundle}
    * @param shape an encoded {@link WalkShape}
    * @param inbox of the walk's return address
    * @param calls a run of {@link WalkEntry}s
    */
-  record Visit(
+  record TableCalls(
       long query,
       long attempt,
       long id,

@@ -7,9 +7,9 @@ import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.SizeLimits;
 
 /**
- * One subgoal of a pulled walk, in a {@link Message.Visit} or in a {@link Message.Visited}: a byte
- * of flags, the peer, the binding, and if it is {@link #ANSWERED}, the answers. An instance is a
- * cursor over a run of entries, whose bytes may be hostile.
+ * One subgoal of a pulled walk, in a {@link Message.TableCalls} or in a {@link Message.Visited}: a
+ * byte of flags, the peer, the binding, and if it is {@link #ANSWERED}, the answers. An instance is
+ * a cursor over a run of entries, whose bytes may be hostile.
  */
 public final class WalkEntry {
   /** The walk's goal is to be run for the binding. */
@@ -69,14 +69,9 @@ public final class WalkEntry {
     }
     flags = in.getByte();
     int from = in.position();
-    peer = in.getInt();
-    int afterPeer = in.position();
-    in.getRow(binding).checkWidth(bindingWidth);
-    if (isPadded(from, afterPeer) || isPadded(afterPeer, binding.from())) {
-      throw new MalformedException("a subgoal with needless digits");
-    }
-    if (flags == 0 || flags >= 2 * REFUSED || !SizeLimits.fits(binding)) {
-      throw new MalformedException("a subgoal with unknown flags, or too long a binding");
+    peer = readSubgoal(in, binding, bindingWidth);
+    if (flags == 0 || flags >= 2 * REFUSED) {
+      throw new MalformedException("a subgoal with unknown flags");
     }
     subgoal.wrap(bytes, from, in.position());
     if (has(ANSWERED)) {
@@ -85,8 +80,24 @@ public final class WalkEntry {
     return true;
   }
 
+  /** Reads and checks a peer, which it returns, and a binding. */
+  static int readSubgoal(ByteReader in, Row binding, int bindingWidth) {
+    int from = in.position();
+    int peer = in.getInt();
+    int afterPeer = in.position();
+    byte[] bytes = in.getRow(binding).bytes();
+    binding.checkWidth(bindingWidth);
+    if (isPadded(bytes, from, afterPeer) || isPadded(bytes, afterPeer, binding.from())) {
+      throw new MalformedException("a subgoal with needless digits");
+    }
+    if (!SizeLimits.fits(binding)) {
+      throw new MalformedException("a subgoal with too long a binding");
+    }
+    return peer;
+  }
+
   /** A varint that ends in a needless zero would let one subgoal pass for two. */
-  private boolean isPadded(int from, int to) {
+  private static boolean isPadded(byte[] bytes, int from, int to) {
     return to - from > 1 && bytes[to - 1] == 0;
   }
 

@@ -1,0 +1,76 @@
+package org.peerlog.datalog.engine.wire;
+
+import java.util.List;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
+
+/**
+ * From the origin of a walk: subgoals of this node's peers. It has all that the node needs, and
+ * gets one {@link VisitReply} or one {@link Message.Fault}. To send it again does no harm.
+ *
+ * @param id for the reply to repeat
+ * @param terms the encoded {@link Terms}, always whole
+ * @param isLong whether the walk gives way to all other queries. The node then runs only the calls
+ *     that are listed, and remembers none. Otherwise it also follows calls among its own peers.
+ * @param shape an encoded {@link WalkShape}
+ * @param versions those that the query has of this node's peers
+ * @param calls a run of {@link WalkEntry}s, with no flags but CALL and OFFER
+ * @param checks of links of this node's peers
+ * @param ended see {@link EndedQueries}
+ */
+public record Visit(
+    long query,
+    long attempt,
+    int id,
+    byte[] terms,
+    CriticalPath criticalPath,
+    long millisLeft,
+    boolean isLong,
+    byte[] shape,
+    List<Message.Version> versions,
+    byte[] calls,
+    List<Check> checks,
+    long[] ended)
+    implements Message.OfVisit, Message.Opening {
+  public static final int FIRST_WIRE_VERSION = 19;
+
+  /** So many calls may go to a node that has given no {@link VisitReply#credit} yet. */
+  public static final int FIRST_CREDIT = 1024;
+
+  // The bits of the flags. A part that a later version adds is to have one, and to come last.
+  private static final int IS_LONG = 1;
+
+  /**
+   * @param period that of the hint which named the link
+   */
+  public record Check(int period, SubgoalId link) {}
+
+  void writeTo(ByteWriter out) {
+    out.putVarint(id).putVarint(isLong ? IS_LONG : 0).putBytes(terms);
+    Codec.put(criticalPath, out).putVarint(millisLeft).putBytes(shape);
+    Codec.encodeVersions(versions, out);
+    out.putBytes(calls).putVarint(checks.size());
+    for (Check check : checks) {
+      check.link.writeTo(out.putVarint(check.period));
+    }
+    EndedQueries.write(ended, out);
+  }
+
+  static Visit readFrom(long query, long attempt, ByteReader in) {
+    int id = in.getInt();
+    int flags = in.getInt(IS_LONG);
+    return new Visit(
+        query,
+        attempt,
+        id,
+        in.getBytes(),
+        Codec.criticalPath(in),
+        in.getInt(),
+        (flags & IS_LONG) != 0,
+        in.getBytes(),
+        Codec.versions(in),
+        in.getBytes(),
+        Codec.list(in, () -> new Check(in.getInt(), SubgoalId.readFrom(in))),
+        EndedQueries.read(in));
+  }
+}
