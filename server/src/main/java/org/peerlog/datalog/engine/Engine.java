@@ -1,5 +1,8 @@
 package org.peerlog.datalog.engine;
 
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.engine.path.Hints;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
@@ -15,7 +18,6 @@ import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Question;
-import org.peerlog.datalog.engine.origin.Beat;
 import org.peerlog.datalog.engine.origin.CoordinatorContext;
 import org.peerlog.datalog.engine.origin.NodeHealth;
 import org.peerlog.datalog.engine.origin.PullPolicy;
@@ -63,7 +65,7 @@ public final class Engine {
   private final PiggybackBuffer piggybackBuffer;
   private final NodeHealth health = new NodeHealth();
   private final TimerQueue timers = new TimerQueue();
-  private final Beat beat;
+  private final EndedQueryLists endedQueries;
   private final PullPolicy pullPolicy;
   private final Codec codec = new Codec();
   private final Long2ObjectMap<OwnQuery> ownQueries = new Long2ObjectLinkedOpenHashMap<>();
@@ -81,7 +83,7 @@ public final class Engine {
   public Engine(SiteContext context, EngineHost host) {
     this.context = context;
     this.host = host;
-    this.beat = host.beat();
+    this.endedQueries = new EndedQueryLists(coordinatorContext, timers, host::nowMillis);
     this.pullPolicy = new PullPolicy();
     this.piggybackBuffer = new PiggybackBuffer(host, timers);
     this.scheduler = new SiteScheduler(host, timers, context.limits().heavyMillis());
@@ -157,8 +159,8 @@ public final class Engine {
       sites.countWork(message.attempt(), host.workMillis() - began);
     }
     drainLoopback();
-    if (message instanceof Message.Report report) {
-      sites.catchUp(report, this::drainLoopback);
+    if (message instanceof Message.Report || message instanceof VisitReply) {
+      sites.catchUp(message, this::drainLoopback);
       drainLoopback();
     }
   }
@@ -269,7 +271,6 @@ public final class Engine {
         }
       }
       case Message.TableCalls visit -> sites.receive(node, visit);
-      case Message.OfVisit _ -> {}
       case Message.Bundle bundle -> {
         if (node == context.node() || !isCoordinatedHere(bundle)) {
           sites.receive(node, bundle);
@@ -308,12 +309,12 @@ public final class Engine {
       case Message.LinkWorks reply ->
           advance(reply.query(), coordinator -> coordinator.receive(node, reply));
       case Message.Report report -> {
-        Runnable apply =
-            () -> toCoordinator(node, report, origin -> origin.receive(node, report, bytes));
-        if (node == context.node() || !sites.defer(node, report, bytes, apply)) {
-          apply.run();
-        }
+        int entries = report.visited().stream().mapToInt(each -> each.entries().length()).sum();
+        applyInTurn(node, report, Math.max(bytes, entries), to -> to.receive(node, report, bytes));
       }
+      case VisitReply reply ->
+          applyInTurn(node, reply, Math.max(bytes, reply.records().length()), to -> to.receive(node, reply, bytes));
+      case Message.OfVisit _ -> {}
       case Message.Overloaded news ->
           toCoordinator(node, news, coordinator -> coordinator.starvedAt(node));
       case Message.LeaseDue due ->
@@ -323,6 +324,16 @@ public final class Engine {
           toCoordinator(node, fault, coordinator -> coordinator.receive(node, fault));
         }
       }
+    }
+  }
+
+  /**
+   * @param bytes what the message holds, which is more than its frame if that was compressed
+   */
+  private void applyInTurn(int node, Message message, int bytes, Consumer<QueryCoordinator> action) {
+    Runnable apply = () -> toCoordinator(node, message, action);
+    if (node == context.node() || !sites.defer(node, message, bytes, apply)) {
+      apply.run();
     }
   }
 
@@ -482,8 +493,23 @@ public final class Engine {
     }
 
     @Override
-    public Beat beat() {
-      return beat;
+    public EngineLimits limits() {
+      return context.limits();
+    }
+
+    @Override
+    public Hints hints() {
+      return context.hints();
+    }
+
+    @Override
+    public void queryEnded(int node, long query) {
+      endedQueries.add(node, query);
+    }
+
+    @Override
+    public long[] takeEndedQueries(int node) {
+      return endedQueries.take(node);
     }
 
     @Override

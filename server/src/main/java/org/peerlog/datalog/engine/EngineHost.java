@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine;
 
-import org.peerlog.datalog.engine.origin.Beat;
 import org.peerlog.datalog.engine.schedule.WorkerClocks;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.transport.Links;
@@ -9,11 +8,6 @@ import org.peerlog.datalog.transport.Links;
 public interface EngineHost extends WorkerClocks {
   /** The engine never flushes them; the host does. */
   Links links();
-
-  /** Asked once. All of a node's engines should be given the same. */
-  default Beat beat() {
-    return new Beat();
-  }
 
   /** Sees each frame as it leaves. */
   default void sending(int node, byte[] frame) {}

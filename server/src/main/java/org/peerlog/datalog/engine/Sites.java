@@ -264,16 +264,14 @@ final class Sites {
   }
 
   /** See {@link Scheduler.Handle#defer}. False if the caller should apply the report now. */
-  boolean defer(int sender, Message.Report report, int bytes, Runnable apply) {
+  boolean defer(int sender, Message report, int bytes, Runnable apply) {
     if (!(slots.find(context.node(), report) instanceof SiteSlot slot
         && slot.site != null
         && slot.turns.isHeavy())) {
       return false;
     }
     try {
-      // The frame may have been compressed.
-      int entries = report.visited().stream().mapToInt(each -> each.entries().length()).sum();
-      slot.turns.defer(sender, Math.max(bytes, entries), requireNonNull(slot.memory), apply);
+      slot.turns.defer(sender, bytes, requireNonNull(slot.memory), apply);
     } catch (MemoryLimitException e) {
       slots.outOfMemory(slot, e);
       finisher.finishAt(sender, slot.query, slot.attempt);
@@ -286,7 +284,7 @@ final class Sites {
    *
    * @param afterSlice passes on what the site has found
    */
-  void catchUp(Message.Report report, Runnable afterSlice) {
+  void catchUp(Message report, Runnable afterSlice) {
     if (slots.find(context.node(), report) instanceof SiteSlot slot) {
       slot.turns.catchUp(afterSlice);
     }

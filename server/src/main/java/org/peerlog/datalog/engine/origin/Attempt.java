@@ -1,5 +1,10 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.datalog.engine.origin.AwaitedPeers.ANY_PEER;
 
@@ -32,7 +37,10 @@ import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 
-/** One try at a query, along one route, from its first message until its ledger is settled. */
+/**
+ * One try at a query, along one route, from its first message until its ledger is settled and its
+ * {@link AttemptWalk}, if it has one, is over.
+ */
 final class Attempt {
 
   /**
@@ -40,9 +48,8 @@ final class Attempt {
    */
   private static final int FEW_NODES = 16;
 
-  private static final int SMALL_VISIT_BYTES = 32 << 10;
-
   final long id;
+  final byte[] terms;
   final Route route;
   final long startedAt;
   final boolean isAsWritten;
@@ -53,9 +60,8 @@ final class Attempt {
   private final Directory directory;
   private final long query;
   private final long deadline;
-  private final MemoryAccount memory;
+  private final Shared shared;
   private final ResultCollector results;
-  private final byte[] terms;
   private final long firstId;
   private final Ledger ledger = new Ledger();
   private final BatchRelay batchRelay;
@@ -73,10 +79,10 @@ final class Attempt {
   /** Null if the query may have no walk. */
   private final @Nullable WalkSubgoals subgoals;
 
-  private @Nullable PulledWalk walk;
+  private @Nullable AttemptWalk walk;
 
-  /** That of the report which is being applied. */
-  private CriticalPath appliedPath = CriticalPath.START;
+  /** By node; see {@link Pinning#versionPins}. */
+  private Int2ObjectMap<List<Message.Version>> pins = Int2ObjectMaps.emptyMap();
 
   private boolean hasHeardFromOthers;
   private boolean hasModeRefusal;
@@ -95,12 +101,12 @@ final class Attempt {
     this.context = context;
     this.query = shared.query;
     this.deadline = shared.deadline;
-    this.memory = shared.memory;
+    this.shared = shared;
     this.results = shared.results;
     this.listener = shared.listener;
     this.blame = shared.blame;
     this.subgoals = subgoals;
-    this.batchRelay = new BatchRelay(context.beat(), context.pullPolicy().isNetworkSlow());
+    this.batchRelay = new BatchRelay(context.pullPolicy().isNetworkSlow());
     this.terms = terms.encode();
     this.id = Terms.attemptId(query, this.terms);
     this.firstId = context.freshId();
@@ -111,32 +117,22 @@ final class Attempt {
     this.directory = context.directory();
     this.paths = new PathRelay(route, directory);
     this.startedAt = context.nowMillis();
-    batchRelay.narrowRoundsUntil(
-        startedAt
-            + context
-                .pullPolicy()
-                .narrowMillis(context.load(), directory.nodes().size(), millisLeft()),
-        context.node());
-    this.probes =
-        new StallProbes(
-            context, ledger, deadline, node -> send(node, new Message.Check(query, id)));
+    this.probes = new StallProbes(context, () -> withVisits(ledger.sample()), deadline, this::check);
   }
 
   void start(Question question, Pinning pinning) {
     long millisLeft = millisLeft();
-    long first = nextId++;
-    ledger.produce(
-        context.node(), new Message.Produced(first, context.node(), 0, question.origin().id()));
-    nodes.add(context.node());
+    long first = produce(context.node(), List.of(question.origin().id()));
+    pins = pinning.versionPins();
     context.openSite(
         new Message.Work(query, id, first, terms, CriticalPath.START, millisLeft, new byte[0]),
         question,
         subgoals == null ? null : this::startWalk);
-    for (int node : pinning.versionPins().keySet()) {
+    for (int node : pins.keySet()) {
       nodes.add(node);
       send(
           node,
-          new Message.VersionPins(query, id, terms, millisLeft, pinning.versionPins().get(node)));
+          new Message.VersionPins(query, id, terms, millisLeft, pins.get(node)));
     }
   }
 
@@ -150,11 +146,7 @@ final class Attempt {
     if (ledger.isDuplicate(node, report)) {
       return true;
     }
-    probes.heardFrom(node);
-    if (node != context.node() && !hasHeardFromOthers) {
-      hasHeardFromOthers = true;
-      context.pullPolicy().firstReply(context.nowMillis() - startedAt);
-    }
+    heardFrom(node);
     nodes.reported(node, report);
     if (!ledger.receive(node, report)) {
       return false;
@@ -163,21 +155,14 @@ final class Attempt {
     batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), context.nowMillis());
     batchRelay.noteProduced(node, report.produced(), context.nowMillis());
     while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
-      boolean mayBeTooNew = nodes.followsLostCheck(sender, applied, context.nowMillis());
+      boolean mayBeTooNew =
+          nodes.followsLostCheck(sender, applied.paths().lossMillis(), context.nowMillis());
       if ((mayBeTooNew && nodes.contains(sender))
-          || !results.add(sender, applied, context.directory())
-          || !paths.adopt(applied.paths(), this::adopt)) {
+          || !take(sender, applied.peers(), applied.failures())
+          || !applied.paths().reliedOn().stream().allMatch(this::adoptChecked)) {
         return false;
       }
-      for (Message.PeerWork work : applied.peers()) {
-        if (heardFrom.put(work.peer(), sender) == null) {
-          blame.debts.heardFrom(work.peer());
-        }
-      }
-      probes.ledgerMoved();
-      for (Message.Failure failure : applied.failures()) {
-        fail(sender, failure.missing());
-      }
+      results.addCosts(applied.messages(), applied.bytes(), applied.criticalPath());
       for (Message.Produced message : applied.produced()) {
         nodes.add(message.node());
         // Only now may the origin's site see this batch: the versions that it rests on are known.
@@ -191,7 +176,9 @@ final class Attempt {
           }
         }
       }
-      takeVisited(sender, applied);
+      if (walk != null) {
+        walk.take(sender, applied);
+      }
       if (!mayBeTooNew) {
         paths.receive(sender, applied.paths(), batchRelay::addLetter);
       }
@@ -199,7 +186,7 @@ final class Attempt {
       load.progress(sender, applied.criticalPath().load());
     }
     visitUntakenIfIdle();
-    if (pulling.isDirect() && batchRelay.hasGathered()) {
+    if (pulling.isDirect()) {
       batchRelay.endRoundSoon(context.nowMillis()); // Direct hops do not keep step with rounds.
     }
     for (Ledger.Release release : ledger.takeReleases()) {
@@ -213,8 +200,65 @@ final class Attempt {
     return true;
   }
 
+  /**
+   * Returns false if the attempt can't go on, because a peer was seen at two versions. A reply to
+   * no visit that is out is a duplicate, or has only the replies to checks.
+   *
+   * @throws FaultException if the reply is garbled
+   */
+  boolean receive(int node, VisitReply reply, LoadListener load) {
+    if (walk == null) {
+      return true;
+    }
+    long now = context.nowMillis();
+    boolean mayBeTooNew = nodes.followsLostCheck(node, reply.paths().lossMillis(), now);
+    if (mayBeTooNew && nodes.contains(node)) {
+      return false;
+    }
+    SentCalls calls = walk.visits.callsOf(node, reply.visit());
+    if (calls != null) {
+      heardFrom(node);
+      if (!take(node, reply.peers(), reply.failures())) {
+        return false;
+      }
+      results.addCosts(reply.messages(), 0, reply.criticalPath());
+      load.progress(node, reply.criticalPath().load());
+    }
+    if (!mayBeTooNew) {
+      paths.noteVersions(node, reply.paths().versions());
+    }
+    boolean isConsistent = walk.take(node, calls, reply, /* trustsChecks= */ !mayBeTooNew);
+    visitUntakenIfIdle();
+    return isConsistent;
+  }
+
+  private void heardFrom(int node) {
+    probes.heardFrom(node);
+    if (node != context.node() && !hasHeardFromOthers) {
+      hasHeardFromOthers = true;
+      context.pullPolicy().firstReply(context.nowMillis() - startedAt);
+    }
+  }
+
+  /** Returns false if the query has another version of one of those peers. */
+  private boolean take(int sender, List<Message.PeerWork> peers, List<Message.Failure> failures) {
+    if (!results.add(sender, peers, context.directory())) {
+      return false;
+    }
+    for (Message.PeerWork work : peers) {
+      if (heardFrom.put(work.peer(), sender) == null) {
+        blame.debts.heardFrom(work.peer());
+      }
+    }
+    probes.moved();
+    failures.forEach(failure -> fail(sender, failure.missing()));
+    return true;
+  }
+
   long wakesAt() {
-    return Math.min(Math.min(probes.wakesAt(), repliesDueAt()), batchRelay.dueAt());
+    long visitsDueAt = walk == null ? Long.MAX_VALUE : walk.visits.dueAt(context.nowMillis());
+    return Math.min(
+        Math.min(probes.wakesAt(), repliesDueAt()), Math.min(batchRelay.dueAt(), visitsDueAt));
   }
 
   private long repliesDueAt() {
@@ -224,37 +268,26 @@ final class Attempt {
     return pulling.isDirect() ? Long.MIN_VALUE : batchRelay.roundEndsAt();
   }
 
-  void relayBatches(long now) {
+  void sendDue(long now) {
     if (repliesDueAt() <= now) {
       paths.takeReplies((node, letters) -> passOn(node, letters, now));
     }
-    batchRelay.reviewPacing(
-        millisLeft(), context.pullPolicy().areManyNodesBusy(directory.nodes().size()), now);
-    for (BatchRelay.Outgoing each : batchRelay.takeDue(now, this::waitsForLink)) {
-      boolean hasBundle = !each.sealedBatches.isEmpty() || !each.letters.isEmpty();
-      if (hasBundle) {
-        nodes.sentBundle(each, now);
-      }
-      boolean hasTerms = ledger.hasHeardFrom(each.node) && !nodes.mayHaveRestarted(each.node);
-      byte[] needed = hasTerms ? Terms.KNOWN : terms;
-      boolean hasVisit = each.calls instanceof DueCalls calls && visit(each, calls, needed);
-      if (!hasBundle) {
-        if (!hasVisit) {
-          batchRelay.expectNothingFrom(each.node);
-        }
-        continue;
-      }
+    for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {
+      nodes.sentBundle(each, now);
       send(
           each.node,
           new Message.Bundle(
               query,
               id,
-              needed,
+              termsFor(each.node),
               each.criticalPath,
               millisLeft(),
               batchRelay.isWide(),
               each.sealedBatches,
               each.letters));
+    }
+    if (walk != null && !hasAbandonedWalk()) {
+      walk.visits.sendDue(now);
     }
     visitUntakenIfIdle();
   }
@@ -262,6 +295,7 @@ final class Attempt {
   long memoryBytes() {
     return ledger.memoryBytes()
         + batchRelay.memoryBytes()
+        + (walk == null ? 0 : walk.visits.memoryBytes())
         + paths.memoryBytes()
         + missing.memoryBytes();
   }
@@ -278,7 +312,7 @@ final class Attempt {
   }
 
   @Nullable PulledWalk walk() {
-    return walk;
+    return walk == null ? null : walk.records;
   }
 
   boolean hasModeRefusal() {
@@ -286,12 +320,12 @@ final class Attempt {
   }
 
   boolean isSettled() {
-    return ledger.isSettled() && !hasUntakenSubgoals() && !hasAbandonedWalk();
+    return isIdle() && !hasUntakenSubgoals() && !hasAbandonedWalk();
   }
 
   /** See {@link PulledWalk#isAbandoned}. */
   boolean hasAbandonedWalk() {
-    return walk != null && walk.isAbandoned();
+    return walk != null && walk.records.isAbandoned();
   }
 
   Collection<Message.CheckedVersion> checkedVersions() {
@@ -322,12 +356,12 @@ final class Attempt {
    */
   Collection<Debt> awaited(boolean isForVerdict) {
     var awaited = new AwaitedPeers(context);
-    for (Ledger.Outstanding each : isForVerdict ? ledger.outstanding() : ledger.sample()) {
+    for (Ledger.Outstanding each : withVisits(isForVerdict ? ledger.outstanding() : ledger.sample())) {
       awaited.addReceivers(each, isVisit(each), peer -> witnessOf(each, peer));
     }
     awaited.addPeersOfWholeNodes(heardFrom);
-    if (isForVerdict && walk instanceof PulledWalk pulled) {
-      awaited.addUnheard(pulled, results);
+    if (isForVerdict && walk != null) {
+      awaited.addUnheard(walk.records, results);
     }
     return awaited.debts();
   }
@@ -337,24 +371,50 @@ final class Attempt {
   }
 
   /**
-   * Tells every node that took part to drop its site.
+   * Tells the nodes that took part. After a good end, one that has had only visits may hear of it
+   * with its next visit.
    *
-   * @return those nodes
+   * @return all those nodes
    */
   IntSet finish(boolean mayRetry) {
     var finish = new Message.Finish(query, id, mayRetry);
     boolean canWait =
-        ledger.isSettled() && (nodes.size() > FEW_NODES || context.pullPolicy().hasManyQueries());
+        isIdle() && (nodes.size() > FEW_NODES || context.pullPolicy().hasManyQueries());
     IntSet told = nodes.addChecked();
     for (int node : told) {
-      if (node == context.node() || !context.health().isLost(node)) {
+      if (node != context.node() && context.health().isLost(node)) {
+        continue;
+      }
+      if (nodes.mayHaveSite(node) || !canWait) {
         results.addFrame(canWait ? context.sendLater(node, finish) : context.send(node, finish));
+      } else if (!mayRetry) {
+        context.queryEnded(node, query);
       }
     }
     return told;
   }
 
-  private void fail(int sender, Missing failure) {
+  /** Enters a message of the origin's in the ledger, and returns its id. */
+  long produce(int node, List<Integer> peers) {
+    ledger.produce(context.node(), Message.Produced.of(nextId, node, 0, peers));
+    nodes.add(node);
+    return nextId++;
+  }
+
+  byte[] termsFor(int node) {
+    return ledger.hasHeardFrom(node) && !nodes.mayHaveRestarted(node) ? Terms.KNOWN : terms;
+  }
+
+  /** The versions of that node's peers that earlier attempts have seen, unless in the terms. */
+  List<Message.Version> pinsAt(int node) {
+    return pins.getOrDefault(node, List.of());
+  }
+
+  boolean isAbsent(Peer peer) {
+    return absent.containsKey(peer.id());
+  }
+
+  void fail(int sender, Missing failure) {
     Missing reported = blame.reported(failure, sender, route);
     missing.add(reported);
     if (reported.isUnreachable()
@@ -367,23 +427,14 @@ final class Attempt {
 
   /** The origin's site calls this in a slice, and so reports afterwards. */
   private void startWalk(WalkStart start) {
-    walk =
-        new PulledWalk(
-            start, requireNonNull(subgoals), directory, route, memory, new WalkListener());
-    if (!walk.isAbandoned()) {
+    walk = new AttemptWalk(context, this, shared, directory, start, requireNonNull(subgoals));
+    if (!hasAbandonedWalk()) {
       walk.visitUntaken();
     }
   }
 
-  private void takeVisited(int sender, Message.Report report) {
-    appliedPath = report.criticalPath();
-    try {
-      for (int i = 0; walk != null && i < report.visited().size(); i++) {
-        walk.take(sender, report.visited().get(i));
-      }
-    } catch (MalformedException _) {
-      throw new FaultException(new FaultCause.LinkLost(sender));
-    }
+  private boolean isIdle() {
+    return ledger.isSettled() && (walk == null || walk.visits.isIdle());
   }
 
   private boolean hasUntakenSubgoals() {
@@ -391,128 +442,62 @@ final class Attempt {
   }
 
   private void visitUntakenIfIdle() {
-    if (ledger.isSettled() && hasUntakenSubgoals() && batchRelay.memoryBytes() == 0) {
+    if (isIdle() && hasUntakenSubgoals() && !hasAbandonedWalk()) {
       requireNonNull(walk).visitUntaken();
     }
   }
 
-  /** One small visit at a time may always go, since others have then congested the link. */
-  private boolean waitsForLink(BatchRelay.Outgoing each) {
-    return context.links().isCongested(each.node)
-        && (each.calls == null
-            || each.bytes > SMALL_VISIT_BYTES
-            || ledger.hasOutstanding(context.node(), each.node));
-  }
-
-  /** Returns false if that node has reached all those subgoals by itself. */
-  private boolean visit(BatchRelay.Outgoing to, DueCalls due, byte[] neededTerms) {
-    var peers = new IntArrayList();
-    byte[] calls = due.take(requireNonNull(subgoals), peers);
-    if (peers.isEmpty()) {
-      return false;
+  /** Adds each visit that is out, as if the ledger had it. */
+  private Collection<Ledger.Outstanding> withVisits(Collection<Ledger.Outstanding> messages) {
+    if (walk == null || walk.visits.out().isEmpty()) {
+      return messages;
     }
-    long message = nextId++;
-    ledger.produce(context.node(), Message.Produced.of(message, to.node, 0, peers));
-    nodes.add(to.node);
-    WalkStart start = requireNonNull(walk).start;
-    send(
-        to.node,
-        new Message.TableCalls(
-            query,
-            id,
-            message,
-            neededTerms,
-            to.criticalPath,
-            millisLeft(),
-            batchRelay.isWide(),
-            walk.shape,
-            start.address().inbox(),
-            start.tag(),
-            calls));
-    return true;
+    List<Ledger.Outstanding> all = new ArrayList<>(messages);
+    for (VisitQueues.Out visit : walk.visits.out()) {
+      var message = Message.Produced.of(firstId - 1, visit.node(), 0, visit.calls().peers());
+      all.add(new Ledger.Outstanding(context.node(), message));
+    }
+    return all;
   }
 
-  /** Of the coordinator's own messages, only visits and the first are for particular peers. */
+  /** Only a site has links to probe. */
+  private void check(int node) {
+    if (nodes.mayHaveSite(node)) {
+      send(node, new Message.Check(query, id));
+    }
+  }
+
+  /** Of the coordinator's own messages, only the walk's and the first are for particular peers. */
   private boolean isVisit(Ledger.Outstanding each) {
     long number = each.message().id() - firstId;
-    return each.sender() == context.node() && number > 0 && number < nextId - firstId;
+    return each.sender() == context.node() && number != 0 && number >= -1 && number < nextId - firstId;
   }
 
   private int witnessOf(Ledger.Outstanding each, int peer) {
     int witness = ledger.witnessOf(each);
     return witness == context.node() && walk != null && isVisit(each)
-        ? walk.callerOf(peer)
+        ? walk.records.callerOf(peer)
         : witness;
   }
 
-  private boolean adopt(int node, Message.CheckedVersion version) {
-    return results.adopt(node, version, context.directory());
+  /** See {@link PathRelay#adopt}. */
+  boolean adoptChecked(int peer) {
+    return paths.adopt(peer, (node, version) -> results.adopt(node, version, context.directory()));
   }
 
   /** If that site is here, its starts are ready in a moment, and can leave with this round. */
   private void passOn(int node, List<Message.Letter> replies, long now) {
-    long message = nextId++;
-    ledger.produce(context.node(), new Message.Produced(message, node, 0, ANY_PEER));
-    send(node, new Message.PathReplies(query, id, message, replies));
+    send(node, new Message.PathReplies(query, id, produce(node, List.of(ANY_PEER)), replies));
     if (node == context.node()) {
       batchRelay.awaitOwnSite(node, /* mayStart= */ true, now);
     }
   }
 
-  private long millisLeft() {
+  long millisLeft() {
     return Math.max(0, deadline - context.nowMillis());
   }
 
-  private void send(int node, Message message) {
+  void send(int node, Message message) {
     results.addFrame(context.send(node, message));
-  }
-
-  private final class WalkListener implements PulledWalk.Listener {
-    private final @Nullable KeyedRows keyed = listener.keyedRows();
-
-    @Override
-    public @Nullable KeyedRows keyedRows() {
-      return keyed;
-    }
-
-    @Override
-    public boolean rowByKey(int key, Row rest) {
-      return results.deliverByKey(key, rest, requireNonNull(keyed));
-    }
-
-    @Override
-    public void rows(List<Row> rows, boolean areDistinct) {
-      results.deliverOfWalk(rows, areDistinct, listener);
-    }
-
-    @Override
-    public void batchForTables(byte[] batch) {
-      long message = nextId++;
-      ledger.produce(context.node(), new Message.Produced(message, context.node(), 0, ANY_PEER));
-      context.deliver(
-          context.node(), new Message.Work(query, id, message, terms, appliedPath, 0, batch));
-    }
-
-    @Override
-    public void due(int node, Row subgoal, int number) {
-      batchRelay.addCall(node, subgoal, number, appliedPath);
-    }
-
-    @Override
-    public boolean needsEveryOwnRow() {
-      return listener.needsEveryOwnRow();
-    }
-
-    @Override
-    public void refused(Peer peer) {
-      context.pullPolicy().refusedOpenCall(peer.id(), context.nowMillis());
-    }
-
-    @Override
-    public void unreachable(int caller, Peer peer) {
-      if (!absent.containsKey(peer.id())) {
-        fail(caller, Missing.unreachable(peer));
-      }
-    }
   }
 }

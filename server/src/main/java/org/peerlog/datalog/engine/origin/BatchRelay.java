@@ -141,6 +141,13 @@ final class BatchRelay {
     pausedUntil = pausedUntil == NOT_PAUSED ? now + OWN_SITE_MILLIS : pausedUntil;
   }
 
+  /** The last round ends in a moment, whoever has not reported, if anything waits for that. */
+  void endRoundSoon(long now) {
+    if (hasGathered()) {
+      round.endBy(now + OWN_SITE_MILLIS);
+    }
+  }
+
   /** When the last round is over, whether or not there is anything for the next. */
   long roundEndsAt() {
     boolean fillsPackets =

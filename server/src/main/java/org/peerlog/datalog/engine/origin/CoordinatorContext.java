@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine.origin;
 
+import org.peerlog.datalog.engine.path.Hints;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
@@ -20,7 +22,9 @@ public interface CoordinatorContext extends MessageSink {
 
   NodeHealth health();
 
-  Beat beat();
+  EngineLimits limits();
+
+  Hints hints();
 
   PullPolicy pullPolicy();
 
@@ -37,6 +41,12 @@ public interface CoordinatorContext extends MessageSink {
 
   /** Like {@link #send}, for a message that nothing waits for. */
   int sendLater(int node, Message message);
+
+  /** That node is to hear that the query is over, with its next visit. */
+  void queryEnded(int node, long query);
+
+  /** Those that a visit to that node is to name. */
+  long[] takeEndedQueries(int node);
 
   long freshId();
 

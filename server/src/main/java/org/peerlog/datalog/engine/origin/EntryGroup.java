@@ -45,6 +45,21 @@ final class EntryGroup {
     return count > 0;
   }
 
+  void clear() {
+    size = 0;
+  }
+
+  /** Adds a call of a record. All of a group's must lie in the same bytes. */
+  void addCall(int peer, Row subgoal, Row binding) {
+    int at = size++ * FIELDS;
+    fields[at + FLAGS] = WalkSubgoals.BOTH;
+    fields[at + PEER] = peer;
+    fields[at + SUBGOAL] = subgoal.from();
+    fields[at + BINDING] = binding.from();
+    fields[at + BINDING_END] = binding.to();
+    bytes = subgoal.bytes();
+  }
+
   int size() {
     return size;
   }

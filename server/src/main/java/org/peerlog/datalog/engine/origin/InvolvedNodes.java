@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -17,31 +18,53 @@ final class InvolvedNodes {
   /** When each node was first sent checks, alone or with batches. */
   private final Int2LongMap checkedAt = new Int2LongLinkedOpenHashMap(0);
 
+  /** Those that may have a site. The others have had only visits. */
+  private final IntSet withSites = new IntOpenHashSet(0);
+
   void add(int node) {
     nodes.add(node);
+    withSites.add(node);
+  }
+
+  void sentVisit(int node, boolean hasCalls, boolean hasChecks, long now) {
+    (hasCalls ? nodes : checkedNodes).add(node);
+    if (hasChecks) {
+      checkedAt.putIfAbsent(node, now);
+    }
+  }
+
+  boolean mayHaveSite(int node) {
+    return withSites.contains(node);
+  }
+
+  int size() {
+    return nodes.size();
   }
 
   /** A node's notice may outrun the report that names it, and it too must be told of the end. */
   void addUnlessOnlyChecked(int node) {
+    withSites.add(node);
     if (!checkedNodes.contains(node)) {
       nodes.add(node);
     }
   }
 
   void reported(int node, Message.Report report) {
+    withSites.add(node);
     if (report.consumed().length > 0 || !checkedNodes.contains(node)) {
       nodes.add(node);
     }
   }
 
   void sentBundle(BatchRelay.Outgoing bundle, long now) {
+    withSites.add(bundle.node);
     (bundle.sealedBatches.isEmpty() ? checkedNodes : nodes).add(bundle.node);
     if (!bundle.letters.isEmpty()) {
       checkedAt.putIfAbsent(bundle.node, now);
     }
   }
 
-  /** For the attempt's end. Returns every node that may have a site. */
+  /** For the attempt's end. Returns every node that may have read for it. */
   IntSet addChecked() {
     nodes.addAll(checkedNodes);
     return nodes;
@@ -49,10 +72,6 @@ final class InvolvedNodes {
 
   boolean contains(int node) {
     return nodes.contains(node);
-  }
-
-  int size() {
-    return nodes.size();
   }
 
   boolean hasSuspect(NodeHealth health) {
@@ -79,8 +98,8 @@ final class InvolvedNodes {
   }
 
   /** Whether that node may have checked a link at an earlier version, and have forgotten it. */
-  boolean followsLostCheck(int node, Message.Report report, long now) {
+  boolean followsLostCheck(int node, long lossMillis, long now) {
     return checkedAt.containsKey(node)
-        && TriedRoutes.isSince(checkedAt.get(node), report.paths().lossMillis(), now);
+        && TriedRoutes.isSince(checkedAt.get(node), lossMillis, now);
   }
 }

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import java.util.List;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.origin.CoordinatorState.AwaitingPeer;
@@ -47,19 +48,19 @@ final class PeerWatch {
     return reviewWaitsAt;
   }
 
-  void heard(Attempt attempt, Message.Report report, int attempts) {
-    if (isNews(attempt, report, attempts)) {
+  void heard(Attempt attempt, List<Message.PeerWork> peers, int attempts) {
+    if (isNews(attempt, peers, attempts)) {
       movedAt = context.nowMillis();
     }
     if (notices.isWaiting()) {
-      notices.heardFrom(report.peers().stream().map(work -> blame.nameOf(work.peer())).toList());
+      notices.heardFrom(peers.stream().map(work -> blame.nameOf(work.peer())).toList());
     }
   }
 
-  private boolean isNews(Attempt attempt, Message.Report report, int attempts) {
+  private boolean isNews(Attempt attempt, List<Message.PeerWork> peers, int attempts) {
     return attempts == 1
         || context.nowMillis() - attempt.startedAt >= SLOW_MILLIS
-        || report.peers().stream().anyMatch(work -> !blame.debts.hasAnswered(work.peer()));
+        || peers.stream().anyMatch(work -> !blame.debts.hasAnswered(work.peer()));
   }
 
   /** Returns false for the reply to a poll from before the latest attempt. */

@@ -32,8 +32,6 @@ public final class PullPolicy {
   /** Among a few nodes, direct calls merge well enough until the nodes are nearly full. */
   private static final int BUSY_LOAD_AMONG_FEW = 70;
 
-  private static final int CROWDED_LOAD = 60;
-
   private static final int NARROWING_LOAD = 50;
 
   /** Narrow rounds can add no more than this to a query's wait. */
@@ -80,11 +78,6 @@ public final class PullPolicy {
     return isBusy && hasTime && nodes <= FEW_NODES && roundTripMillis < SLOW_NETWORK_MILLIS
         ? NARROW_MILLIS
         : 0;
-  }
-
-  /** One large query can fill a few nodes, but only a crowd fills many. */
-  boolean areManyNodesBusy(int nodes) {
-    return nodes > FEW_NODES && othersLoad >= CROWDED_LOAD;
   }
 
   boolean hasManyQueries() {

@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine.origin;
 
+import java.util.function.Predicate;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import static org.peerlog.datalog.value.Invariants.check;
 
 import java.util.ArrayList;
@@ -30,7 +32,7 @@ import org.peerlog.datalog.memory.MemoryLimitException;
  * reads the same versions from other copies and sends no row twice. {@link CoordinatorState} lists
  * the states. After each event, the engine asks {@link #wakesAt} when to call {@link #wake}.
  *
- * <p>Invariant: the verdict is complete only when one attempt's ledger is settled with nothing
+ * <p>Invariant: the verdict is complete only when one attempt is settled with nothing
  * missing, and that attempt has found every row that was sent. Otherwise a member could end an
  * attempt when half of what another says about a subgoal had come, and leave that out of the next.
  */
@@ -180,25 +182,54 @@ public final class QueryCoordinator {
    * @param bytes the report's size on the wire; 0 from the origin's own site
    */
   public void receive(int node, Message.Report report, int bytes) {
-    Attempt attempt = runningAttempt();
     results.addFrame(bytes);
+    receive(
+        node,
+        report.peers(),
+        names.namesRealNodes(report),
+        attempt -> {
+          routePlanner.delivered(node, report.consumed());
+          return attempt.receive(node, report, load);
+        });
+  }
+
+  /**
+   * @param bytes the reply's size on the wire; 0 from the origin's own node
+   */
+  public void receive(int node, VisitReply reply, int bytes) {
+    results.addFrame(bytes);
+    receive(
+        node,
+        reply.peers(),
+        /* namesRealNodes= */ true,
+        attempt -> {
+          routePlanner.delivered(node, new long[] {Message.nameOf(context.node(), 0)});
+          return attempt.receive(node, reply, load);
+        });
+  }
+
+  /**
+   * @param take gives the attempt a report or a reply, and says whether it can go on
+   */
+  private void receive(
+      int node, List<Message.PeerWork> peers, boolean namesRealNodes, Predicate<Attempt> take) {
+    Attempt attempt = runningAttempt();
     factory.noteWalkOf(attempt);
-    if (!names.isAboutItsOwnPeers(node, report) || !names.namesRealNodes(report)) {
+    if (!names.isAboutItsOwnPeers(node, peers) || !namesRealNodes) {
       routePlanner.linkLost(context.node(), node, context.nowMillis());
       retry();
       return;
     }
-    for (Message.PeerWork work : report.peers()) {
+    for (Message.PeerWork work : peers) {
       if (isNewcomer(work)) {
-        awaitDirectory(node, report.peers().stream().filter(this::isNewcomer).toList());
+        awaitDirectory(node, peers.stream().filter(this::isNewcomer).toList());
         return;
       }
     }
-    waits.heard(attempt, report, attempts);
-    routePlanner.delivered(node, report.consumed());
+    waits.heard(attempt, peers, attempts);
     boolean isConsistent;
     try {
-      isConsistent = attempt.receive(node, report, load);
+      isConsistent = take.test(attempt);
     } catch (FaultException garbled) {
       receive(context.node(), new Message.Fault(query, attempt.id, garbled.fault()));
       return;
@@ -465,7 +496,7 @@ public final class QueryCoordinator {
       hedge();
       return;
     }
-    attempt.relayBatches(now);
+    attempt.sendDue(now);
     attempt.probes.probeQuietNodes(now, attempt.millisAtStake(now));
     attempt.probes.probeIfStalled(now);
     review(attempt);

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import org.peerlog.datalog.directory.Directory;
@@ -22,9 +23,9 @@ final class ReportedNames {
   }
 
   /** A peer that is not in the directory may have joined just now. */
-  boolean isAboutItsOwnPeers(int node, Message.Report report) {
+  boolean isAboutItsOwnPeers(int node, List<Message.PeerWork> peers) {
     Directory directory = context.directory();
-    for (Message.PeerWork work : report.peers()) {
+    for (Message.PeerWork work : peers) {
       if (directory.peer(work.peer()) instanceof Peer peer && !peer.livesOn(node)) {
         return false;
       }

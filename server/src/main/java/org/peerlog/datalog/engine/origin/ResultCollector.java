@@ -102,11 +102,11 @@ final class ResultCollector {
   }
 
   /**
-   * Returns false if the report rests on another version or history of a peer than earlier ones
+   * Returns false if a report or a reply rests on another version or history of a peer than earlier ones
    * did, or than an earlier attempt may have read unheard.
    */
-  boolean add(int node, Message.Report report, Directory directory) {
-    for (Message.PeerWork work : report.peers()) {
+  boolean add(int node, List<Message.PeerWork> peers, Directory directory) {
+    for (Message.PeerWork work : peers) {
       if (!work.losses().equals(LossAges.NONE) && !hasVersionOf(work.peer())) {
         if (firstChecked.get(work.peer()) instanceof Message.CheckedVersion first) {
           shareOf(first.peer(), first.version(), first.epoch(), Route.NOWHERE).isConfirmed = true;
@@ -134,10 +134,13 @@ final class ResultCollector {
       share.factsRead += work.factsRead();
       share.tuplesShipped += work.tuplesShipped();
     }
-    messages += report.messages();
-    bytes += report.bytes();
-    criticalPath = criticalPath.longest(report.criticalPath());
     return true;
+  }
+
+  void addCosts(long moreMessages, long moreBytes, CriticalPath path) {
+    messages += moreMessages;
+    bytes += moreBytes;
+    criticalPath = criticalPath.longest(path);
   }
 
   /** For a later attempt to read, should the copies have forgotten them by then. */

@@ -1,14 +1,16 @@
 package org.peerlog.datalog.engine.origin;
 
+import java.util.function.Supplier;
+import java.util.Collection;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.IntConsumer;
 import org.peerlog.datalog.directory.Peer;
 
-/** Looks for the silent fault behind an attempt whose ledger, or a part of it, stands still. */
+/** Looks for the silent fault behind an attempt that, or a part of which, stands still. */
 final class StallProbes {
-  /** How long the ledger may stand still before links are probed. Doubles while nothing moves. */
+  /** How long an attempt may stand still before links are probed. Doubles while nothing moves. */
   private static final long STALL_MILLIS = 250;
 
   /** A node that owes a report at two looks in a row, this far apart, is probed. */
@@ -19,7 +21,7 @@ final class StallProbes {
   private static final long CHECK_ALL_MILLIS = 2500;
 
   private final CoordinatorContext context;
-  private final Ledger ledger;
+  private final Supplier<Collection<Ledger.Outstanding>> awaited;
   private final IntConsumer sendCheck;
   private final long startedAt;
   private final long deadline;
@@ -31,23 +33,24 @@ final class StallProbes {
   private long allCheckedAt = Long.MIN_VALUE;
 
   /**
+   * @param awaited a sample of the ledger's messages, and the visits that are out
    * @param sendCheck tells a node's site to probe the links that it has used
    */
-  StallProbes(CoordinatorContext context, Ledger ledger, long deadline, IntConsumer sendCheck) {
+  StallProbes(CoordinatorContext context, Supplier<Collection<Ledger.Outstanding>> awaited, long deadline, IntConsumer sendCheck) {
     this.context = context;
-    this.ledger = ledger;
+    this.awaited = awaited;
     this.deadline = deadline;
     this.sendCheck = sendCheck;
     startedAt = context.nowMillis();
     lookAt = startedAt + LOOK_MILLIS;
-    ledgerMoved();
+    moved();
   }
 
   void heardFrom(int node) {
     quietNodes.remove(node);
   }
 
-  void ledgerMoved() {
+  void moved() {
     stallMillis = STALL_MILLIS;
     movedAt = context.nowMillis();
     checkAt = movedAt + stallMillis;
@@ -61,7 +64,7 @@ final class StallProbes {
   long suspectedMillis(long now) {
     NodeHealth health = context.health();
     long longest = -1;
-    for (Ledger.Outstanding each : ledger.sample()) {
+    for (Ledger.Outstanding each : awaited.get()) {
       longest = Math.max(longest, health.suspectedMillis(each.sender(), now));
       longest = Math.max(longest, health.suspectedMillis(each.message().node(), now));
     }
@@ -69,7 +72,7 @@ final class StallProbes {
   }
 
   Iterable<Ledger.Outstanding> outstanding() {
-    return ledger.sample();
+    return awaited.get();
   }
 
   long stalledMillis(long now) {
@@ -89,7 +92,7 @@ final class StallProbes {
     // It takes two looks to find a node quiet, and both must fit in the wait for a hedge.
     lookAt = now + Math.max(LOOK_MILLIS, millisAtStake / Hedging.AGE_DIVISOR / 2);
     IntSet owing = new IntLinkedOpenHashSet();
-    ledger.sample().forEach(each -> owing.add(each.message().node()));
+    awaited.get().forEach(each -> owing.add(each.message().node()));
     owing.remove(context.node());
     owing.intStream().filter(quietNodes::contains).forEach(context.links()::probe);
     quietNodes.clear();
@@ -114,7 +117,7 @@ final class StallProbes {
     allCheckedAt = checksAll ? now : allCheckedAt;
     IntSet senders = new IntOpenHashSet();
     IntSet suspects = new IntLinkedOpenHashSet();
-    for (Ledger.Outstanding each : ledger.sample()) {
+    for (Ledger.Outstanding each : awaited.get()) {
       int node = each.message().node();
       senders.add(each.sender());
       suspects.add(each.sender());

@@ -130,6 +130,20 @@ final class WalkSubgoals {
     return parts;
   }
 
+  /** Returns those of the parts that nobody had taken. */
+  int take(int number, int parts) {
+    int fresh = untakenParts(states[number]) & parts;
+    set(number, states[number] | fresh << TAKEN_SHIFT);
+    return fresh;
+  }
+
+  /** A visit has come back without these parts. Those that are not done may be taken again. */
+  void giveBack(int number, int parts) {
+    int undone = parts & ~(states[number] >> DONE_SHIFT) & (states[number] >> TAKEN_SHIFT);
+    partsTaken -= Integer.bitCount(undone);
+    set(number, states[number] & ~(undone << TAKEN_SHIFT));
+  }
+
   /** How much of what sites have taken in this attempt is done, from 0 to 1. */
   double doneShare() {
     return partsTaken == 0 ? 0 : (double) partsDone / partsTaken;

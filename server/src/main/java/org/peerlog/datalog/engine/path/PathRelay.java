@@ -46,11 +46,7 @@ public final class PathRelay {
    * @param relay is given each letter of checks, which then names its sender, and its addressee
    */
   public void receive(int sender, Message.PathNotes notes, ObjIntConsumer<Message.Letter> relay) {
-    for (Message.CheckedVersion each : notes.versions()) {
-      if (nodeOf(each.peer()) == sender) {
-        versions.putIfAbsent(each.peer(), each);
-      }
-    }
+    noteVersions(sender, notes.versions());
     for (Message.Letter letter : notes.checks()) {
       if (directory.node(letter.node()) != null && admits(letter)) {
         askers.add(sender);
@@ -66,20 +62,22 @@ public final class PathRelay {
     }
   }
 
+  public void noteVersions(int sender, List<Message.CheckedVersion> checked) {
+    for (Message.CheckedVersion each : checked) {
+      if (nodeOf(each.peer()) == sender) {
+        versions.putIfAbsent(each.peer(), each);
+      }
+    }
+  }
+
   /**
-   * Returns false if the query already has another version of a peer that the notes rely on.
+   * That peer's reply has been followed. Returns false if the query has another version of it.
    *
    * @param adopt is given a node and its version, and says whether the query agrees
    */
-  public boolean adopt(
-      Message.PathNotes notes, BiPredicate<Integer, Message.CheckedVersion> adopt) {
-    for (int peer : notes.reliedOn()) {
-      if (versions.get(peer) instanceof Message.CheckedVersion version
-          && !adopt.test(nodeOf(peer), version)) {
-        return false;
-      }
-    }
-    return true;
+  public boolean adopt(int peer, BiPredicate<Integer, Message.CheckedVersion> adopt) {
+    return !(versions.get(peer) instanceof Message.CheckedVersion version)
+        || adopt.test(nodeOf(peer), version);
   }
 
   /** All that have been reported, whether or not a site has followed their replies. */

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.Engine;
 import org.peerlog.datalog.engine.EngineHost;
-import org.peerlog.datalog.engine.origin.Beat;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.Message;
@@ -43,7 +42,6 @@ final class Worker implements EngineHost, Jobs.Job {
   private static final int HERE = -1;
 
   private final @Nullable Worker learner;
-  private final Beat beat;
   private final Links links;
   private final Engine engine;
   private final Admissions admissions;
@@ -75,7 +73,6 @@ final class Worker implements EngineHost, Jobs.Job {
     this.admissions = admissions;
     this.monitor = admissions.newMonitor();
     this.learner = learner;
-    this.beat = learner == null ? new Beat() : learner.beat;
     this.links = links;
     this.engine = new Engine(context, this);
     this.waker = jobs.add("query-" + number, this);
@@ -195,11 +192,6 @@ final class Worker implements EngineHost, Jobs.Job {
     } catch (RuntimeException e) {
       log.error("A query worker met a bug; the query concerned will end at its deadline", e);
     }
-  }
-
-  @Override
-  public Beat beat() {
-    return beat;
   }
 
   @Override

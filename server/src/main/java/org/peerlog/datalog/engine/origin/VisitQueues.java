@@ -1,0 +1,355 @@
+package org.peerlog.datalog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.wire.CriticalPath;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.value.Row;
+
+/**
+ * Holds what one attempt's walk has for each node, and decides when that leaves. See
+ * journal/visits-at-the-origin.md.
+ *
+ * <p>An audit goes in {@link Round}s. A <i>long</i> walk, which is large and has minutes left, has
+ * none: a node's calls leave once they are many or old, and no visit to it is out. So work waits at
+ * origins, and a slow supplier gets fewer and larger frames.
+ *
+ * <p>Invariant: a call that has been added is in a queue, or in a visit that is out, or has been
+ * given to the {@link Sender} for the tables, until the reply to its visit comes.
+ */
+final class VisitQueues {
+  /** So many calls are worth a frame, and do not wait for more. */
+  private static final int FULL_CALLS = 256;
+
+  /** An audit's full visits follow one another, so that the node and the origin work together. */
+  private static final int MOST_OUT = 8;
+
+  /** Whatever a node's credit is. */
+  private static final int MOST_CALLS = 16_384;
+
+  private static final int LONG_WALK_CALLS = 4096;
+  private static final long LONG_WALK_MILLIS_LEFT = 120_000;
+  private static final long LONG_WALK_WAIT_MILLIS = 1000;
+
+  /** A long walk with fewer calls in hand is down to its last chains, which nodes may follow. */
+  private static final int THIN_CALLS = 64;
+
+  /** A narrow round goes to one in so many of the nodes that are due. */
+  private static final int NARROW_SHARE = 5;
+
+  /** With more to send, the work outweighs the frames, and should be done side by side. */
+  private static final int NARROW_ROUND_BYTES = 32 << 10;
+
+  private static final int LANE_BYTES = 512;
+  private static final int CHECK_BYTES = 64;
+
+  private final Sender sender;
+  private final WalkSubgoals subgoals;
+  private final Pace pace;
+  private final Round round;
+  private final Int2ObjectMap<Lane> lanes = new Int2ObjectOpenHashMap<>();
+
+  /** By id, those with calls. A visit that has only checks needs no reply. */
+  private final Int2ObjectMap<Out> out = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** The lanes that have something which may leave with the next round, oldest first. */
+  private final SequencedSet<Lane> waiting = new LinkedHashSet<>();
+
+  /** Those of them that need not wait for it. */
+  private final List<Lane> full = new ArrayList<>(0);
+
+  /** The lanes whose calls for the tables wait for a link to drain. */
+  private final List<Lane> heldBack = new ArrayList<>(0);
+
+  private long retryAt = Long.MAX_VALUE;
+  private long callsAdded;
+  private long callsQueued;
+  private long callsOut;
+  private long queuedBytes;
+  private long outBytes;
+  private int checksQueued;
+  private int nextId;
+
+  /**
+   * @param narrowUntil until then, a small round goes to only some of the nodes that are due. What
+   *     those call joins what waits for the others, so there are more rounds, but fewer frames.
+   * @param mostBytes of a frame's calls
+   */
+  record Pace(
+      int originNode, boolean isNetworkSlow, long narrowUntil, long deadline, int mostBytes) {}
+
+  record Out(int node, SentCalls calls) {}
+
+  interface Sender {
+    /** If not, the node is of an older release, and all its calls go to its tables. */
+    boolean takesVisits(int node);
+
+    /** Whether calls for that node's tables must wait, since nothing else limits them. */
+    boolean isCongested(int node);
+
+    void visit(
+        int node, int id, SentCalls calls, List<Visit.Check> checks, CriticalPath path, boolean isLong);
+
+    void callTables(int node, SentCalls calls, CriticalPath path);
+  }
+
+  private static final class Lane {
+    final int node;
+    final DueCalls due = new DueCalls();
+    @Nullable DueCalls forTables;
+    List<Visit.Check> checks = List.of();
+    CriticalPath path = CriticalPath.START;
+    int credit = Visit.FIRST_CREDIT;
+    int visitsOut;
+    boolean isWaiting;
+    boolean isFull;
+    boolean isHeldBack;
+    long waitsSince;
+
+    Lane(int node) {
+      this.node = node;
+    }
+  }
+
+  VisitQueues(Sender sender, WalkSubgoals subgoals, Pace pace) {
+    this.sender = sender;
+    this.subgoals = subgoals;
+    this.pace = pace;
+    round = new Round(pace.isNetworkSlow);
+  }
+
+  /**
+   * @param parts {@link DueCalls#UNTAKEN_PARTS}, or else those that have been taken for the tables
+   * @param path of the reply or the report that has led to it
+   */
+  void add(int node, int number, int parts, Row subgoal, CriticalPath path, long now) {
+    Lane lane = laneOf(node, path);
+    if (parts != DueCalls.UNTAKEN_PARTS && lane.forTables == null) {
+      lane.forTables = new DueCalls();
+    }
+    DueCalls queue = parts == DueCalls.UNTAKEN_PARTS ? lane.due : lane.forTables;
+    queuedBytes -= queue.memoryBytes();
+    queue.add(number, parts, subgoal);
+    queuedBytes += queue.memoryBytes();
+    callsAdded++;
+    callsQueued++;
+    review(lane, now);
+  }
+
+  void addCheck(int node, Visit.Check check, CriticalPath path, long now) {
+    Lane lane = laneOf(node, path);
+    if (lane.checks.isEmpty()) {
+      lane.checks = new ArrayList<>(2);
+    }
+    lane.checks.add(check);
+    checksQueued++;
+    review(lane, now);
+  }
+
+  /** The calls of that visit. Null if it had none, or was not to that node, or has had a reply. */
+  @Nullable SentCalls callsOf(int node, int id) {
+    return out.get(id) instanceof Out visit && visit.node == node ? visit.calls : null;
+  }
+
+  /** The reply to a visit that is out has been taken whole. Until then its peers owe an answer. */
+  void replied(int id, int credit, long now) {
+    Out visit = out.remove(id);
+    callsOut -= visit.calls.size();
+    outBytes -= visit.calls.memoryBytes();
+    Lane lane = lanes.get(visit.node);
+    lane.visitsOut--;
+    lane.credit = Math.clamp(credit, 1, MOST_CALLS);
+    review(lane, now);
+  }
+
+  /** For each reply and each report. A node that takes no visits answers only with the latter. */
+  void heardFrom(int node, long now) {
+    if (lanes.get(node) instanceof Lane lane && lane.visitsOut == 0) {
+      round.heardFrom(node, now);
+    }
+  }
+
+  /** Whether no call is due, and no visit with calls is out. */
+  boolean isIdle() {
+    return callsQueued == 0 && out.isEmpty();
+  }
+
+  /** The oldest first. */
+  Collection<Out> out() {
+    return out.values();
+  }
+
+  long memoryBytes() {
+    return 2 * queuedBytes + outBytes + (long) LANE_BYTES * lanes.size() + (long) CHECK_BYTES * checksQueued;
+  }
+
+  /** When to call {@link #sendDue}, or {@link Long#MAX_VALUE} if there is nothing to send. */
+  long dueAt(long now) {
+    return full.isEmpty() ? Math.min(waitingDueAt(now), retryAt) : Long.MIN_VALUE;
+  }
+
+  void sendDue(long now) {
+    if (retryAt <= now) {
+      retryAt = Long.MAX_VALUE;
+      List<Lane> lanesToRetry = List.copyOf(heldBack);
+      heldBack.clear();
+      for (Lane lane : lanesToRetry) {
+        lane.isHeldBack = false;
+        send(lane, now);
+      }
+    }
+    if (waitingDueAt(now) <= now) {
+      if (isLong(now) && !out.isEmpty()) {
+        while (!waiting.isEmpty() && waitingDueAt(now) <= now) {
+          send(waiting.getFirst(), now);
+        }
+      } else {
+        sendRound(now);
+      }
+    }
+    while (!full.isEmpty()) {
+      Lane lane = full.removeLast();
+      if (lane.isFull) {
+        send(lane, now);
+      }
+    }
+  }
+
+  private long waitingDueAt(long now) {
+    if (waiting.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return isLong(now) && !out.isEmpty()
+        ? waiting.getFirst().waitsSince + LONG_WALK_WAIT_MILLIS
+        : round.endsAt();
+  }
+
+  private boolean isLong(long now) {
+    return callsAdded > LONG_WALK_CALLS && pace.deadline - now > LONG_WALK_MILLIS_LEFT;
+  }
+
+  private Lane laneOf(int node, CriticalPath path) {
+    Lane lane = lanes.get(node);
+    if (lane == null) {
+      lane = new Lane(node);
+      lanes.put(node, lane);
+    }
+    lane.path = lane.path.equals(path) ? lane.path : lane.path.longest(path);
+    return lane;
+  }
+
+  /** Puts the lane in the lists that it now belongs in. */
+  private void review(Lane lane, long now) {
+    if (lane.isFull || lane.isHeldBack) {
+      return;
+    }
+    int forTables = lane.forTables == null ? 0 : lane.forTables.count();
+    lane.isFull = forTables >= FULL_CALLS || (lane.due.count() >= FULL_CALLS && hasRoom(lane, now));
+    if (lane.isFull) {
+      full.add(lane);
+    }
+    boolean hasCalls = forTables > 0 || (lane.due.count() > 0 && lane.visitsOut == 0);
+    if (!lane.isWaiting && (lane.isFull || hasCalls || !lane.checks.isEmpty())) {
+      lane.isWaiting = true;
+      lane.waitsSince = now;
+      waiting.add(lane);
+    }
+  }
+
+  private boolean hasRoom(Lane lane, long now) {
+    return lane.visitsOut < (isLong(now) ? 1 : MOST_OUT);
+  }
+
+  private void sendRound(long now) {
+    List<Lane> leaving = new ArrayList<>(waiting);
+    round.begin(now);
+    if (now < pace.narrowUntil && queuedBytes <= NARROW_ROUND_BYTES && checksQueued == 0) {
+      // A visit to the origin's own node takes no frame.
+      leaving =
+          lanes.get(pace.originNode) instanceof Lane own && own.isWaiting
+              ? List.of(own)
+              : leaving.subList(0, Math.ceilDiv(leaving.size(), NARROW_SHARE));
+      if (leaving.size() < waiting.size()) {
+        round.endBy(pace.narrowUntil);
+      }
+    }
+    for (Lane lane : leaving) {
+      boolean hasChecks = !lane.checks.isEmpty();
+      if (send(lane, now)) {
+        round.await(lane.node, hasChecks);
+      }
+    }
+  }
+
+  /** Returns whether the round should wait for that node. */
+  private boolean send(Lane lane, long now) {
+    boolean maySendCalls = lane.visitsOut == 0 || lane.isFull;
+    waiting.remove(lane);
+    lane.isWaiting = false;
+    lane.isFull = false;
+    List<Visit.Check> checks = lane.checks;
+    lane.checks = List.of();
+    checksQueued -= checks.size();
+    boolean isAwaited = false;
+    if (!sender.takesVisits(lane.node)) {
+      isAwaited = callTables(lane, lane.due, now);
+    } else {
+      while (maySendCalls && lane.due.count() > 0 && hasRoom(lane, now)) {
+        isAwaited |= visit(lane, take(lane.due, lane.credit), checks, now);
+        checks = List.of();
+      }
+      isAwaited |= !checks.isEmpty() && visit(lane, new SentCalls(0, 0), checks, now);
+    }
+    if (lane.forTables != null) {
+      var _ = callTables(lane, lane.forTables, now);
+    }
+    return isAwaited;
+  }
+
+  private boolean visit(Lane lane, SentCalls calls, List<Visit.Check> checks, long now) {
+    if (calls.isEmpty() && checks.isEmpty()) {
+      return false;
+    }
+    int id = nextId++;
+    if (!calls.isEmpty()) {
+      out.put(id, new Out(lane.node, calls));
+      lane.visitsOut++;
+      callsOut += calls.size();
+      outBytes += calls.memoryBytes();
+    }
+    boolean isLong = isLong(now) && callsQueued + callsOut >= THIN_CALLS;
+    sender.visit(lane.node, id, calls, checks, lane.path, isLong);
+    return true;
+  }
+
+  private boolean callTables(Lane lane, DueCalls queue, long now) {
+    boolean hasSent = false;
+    while (queue.count() > 0 && !lane.isHeldBack) {
+      if (sender.isCongested(lane.node)) {
+        lane.isHeldBack = true;
+        heldBack.add(lane);
+        retryAt = Math.min(retryAt, now + BatchRelay.CONGESTION_RETRY_MILLIS);
+      } else if (take(queue, MOST_CALLS) instanceof SentCalls calls && !calls.isEmpty()) {
+        sender.callTables(lane.node, calls, lane.path);
+        hasSent = true;
+      }
+    }
+    return hasSent;
+  }
+
+  private SentCalls take(DueCalls queue, int mostCalls) {
+    callsQueued -= queue.count();
+    queuedBytes -= queue.memoryBytes();
+    SentCalls calls = queue.take(subgoals, mostCalls, pace.mostBytes);
+    callsQueued += queue.count();
+    queuedBytes += queue.memoryBytes();
+    return calls;
+  }
+}

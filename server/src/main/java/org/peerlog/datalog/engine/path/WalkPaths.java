@@ -1,0 +1,71 @@
+package org.peerlog.datalog.engine.path;
+
+import java.util.function.ToIntFunction;
+import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Row;
+
+/**
+ * Follows paths for a walk, at its origin. Hints and {@link LinkChecks} ride in visits and their
+ * replies. A reply that opens shows its link's subgoal, which the walk then calls like any other.
+ */
+public final class WalkPaths {
+  private static final Search THE_WALK = new Search(0, 0);
+
+  private final Hints hints;
+  private final LinkChecks<Search> checks;
+  private final Listener listener;
+
+  public interface Listener {
+    /** That check is to go with the next visit to that node. */
+    void check(Visit.Check check, int node);
+
+    /**
+     * The walk leads to this subgoal, by the replies of its own peer and of those before it.
+     * Returns false if the chain is not to be followed beyond it.
+     *
+     * @param binding whose width has not been checked
+     */
+    boolean reached(int peer, Row binding);
+  }
+
+  public WalkPaths(
+      Hints hints, ToIntFunction<SubgoalId> nodeOf, MemoryAccount memory, Listener listener) {
+    this.hints = hints;
+    this.listener = listener;
+    checks = new LinkChecks<>(nodeOf, search -> search, memory);
+  }
+
+  /**
+   * Only for the reply to a visit with calls.
+   *
+   * @throws MalformedException if a hint is
+   */
+  public void takeHints(VisitReply.Paths paths) {
+    for (byte[] hint : paths.hints()) {
+      checks.hinted(THE_WALK, new Row(hint, 0, hint.length), listener::check);
+    }
+  }
+
+  public void takeReplies(int sender, VisitReply.Paths paths) {
+    for (VisitReply.Checked each : paths.replies()) {
+      checks.replied(sender, each.check(), paths.nonce(), each.locked());
+    }
+  }
+
+  /** Opens every reply that the tickets so far lead to. */
+  public void follow() {
+    while (checks.hasWork()) {
+      checks.followNext(
+          (step, nonce, reply) ->
+              hints.tickets().unlockOpenLink(step.ticket(), nonce, reply)
+                          instanceof Tickets.OpenLink link
+                      && listener.reached(step.check().link().peer(), link.binding())
+                  ? link.called()
+                  : null);
+    }
+  }
+}
