@@ -73,7 +73,6 @@ final class Attempt {
   /** The node that each peer has reported from. */
   private final Map<Integer, Integer> heardFrom = new LinkedHashMap<>();
 
-  private final AnswerListener listener;
   private final Blame blame;
 
   /** Null if the query may have no walk. */
@@ -94,7 +93,6 @@ final class Attempt {
       long deadline,
       MemoryAccount memory,
       ResultCollector results,
-      AnswerListener listener,
       Blame blame) {}
 
   Attempt(CoordinatorContext context, Shared shared, Terms terms, @Nullable WalkSubgoals subgoals) {
@@ -103,7 +101,6 @@ final class Attempt {
     this.deadline = shared.deadline;
     this.shared = shared;
     this.results = shared.results;
-    this.listener = shared.listener;
     this.blame = shared.blame;
     this.subgoals = subgoals;
     this.batchRelay = new BatchRelay(context.pullPolicy().isNetworkSlow());
@@ -182,7 +179,7 @@ final class Attempt {
       if (!mayBeTooNew) {
         paths.receive(sender, applied.paths(), batchRelay::addLetter);
       }
-      results.deliver(applied.rows(), listener);
+      results.deliver(applied.rows());
       load.progress(sender, applied.criticalPath().load());
     }
     visitUntakenIfIdle();

@@ -36,7 +36,6 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   private final Attempt attempt;
   private final Attempt.Shared shared;
   private final Directory directory;
-  private final @Nullable KeyedRows keyed;
   private @Nullable WalkPaths paths;
 
   /** That of the reply or the report which is being taken. */
@@ -56,7 +55,6 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
     this.attempt = attempt;
     this.shared = shared;
     this.directory = directory;
-    keyed = shared.listener().keyedRows();
     PullPolicy policy = context.pullPolicy();
     long narrowMillis =
         policy.narrowMillis(context.load(), directory.nodes().size(), attempt.millisLeft());
@@ -70,7 +68,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
                 attempt.startedAt + narrowMillis,
                 shared.deadline(),
                 context.limits().batchBytes()));
-    records = new PulledWalk(start, subgoals, directory, attempt.route, shared.memory(), this);
+    records = new PulledWalk(start, subgoals, directory, attempt.route, shared.memory(), shared.results().rows(), this);
   }
 
   /** See {@link PulledWalk#visitUntaken}. */
@@ -178,7 +176,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
             isLong,
             records.shape,
             attempt.pinsAt(node),
-            calls.encode(),
+            calls.takeEntries(),
             checks,
             context.takeEndedQueries(node)));
   }
@@ -198,22 +196,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
             records.shape,
             records.start.address().inbox(),
             records.start.tag(),
-            calls.encode()));
-  }
-
-  @Override
-  public @Nullable KeyedRows keyedRows() {
-    return keyed;
-  }
-
-  @Override
-  public boolean rowByKey(int key, Row rest) {
-    return shared.results().deliverByKey(key, rest, requireNonNull(keyed));
-  }
-
-  @Override
-  public void rows(List<Row> rows, boolean areDistinct) {
-    shared.results().deliverOfWalk(rows, areDistinct, shared.listener());
+            calls.takeEntries()));
   }
 
   @Override
@@ -225,13 +208,13 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   }
 
   @Override
-  public void due(int node, Row subgoal, int number, int partsForTables) {
-    visits.add(node, number, partsForTables, subgoal, takenPath, takenAt);
+  public void due(int node, int number) {
+    visits.add(node, number, takenPath, takenAt);
   }
 
   @Override
-  public boolean needsEveryOwnRow() {
-    return shared.listener().needsEveryOwnRow();
+  public void dueForTables(int node, int number, int parts) {
+    visits.addForTables(node, number, parts, takenPath, takenAt);
   }
 
   @Override

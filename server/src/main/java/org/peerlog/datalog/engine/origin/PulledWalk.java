@@ -1,9 +1,8 @@
 package org.peerlog.datalog.engine.origin;
 
 import org.peerlog.datalog.value.SizeLimits;
-import org.peerlog.datalog.value.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.peerlog.datalog.engine.wire.RecordEntry;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.datalog.value.Invariants.check;
 
@@ -36,13 +35,10 @@ final class PulledWalk {
 
   private static final int FREE_EXPANSION_BYTES = 1 << 20;
 
-  private static final int NOT_ROUTED = Integer.MIN_VALUE;
+  /** A place's number, and a record's end, in lists that double. */
+  private static final int PLACE_BYTES = 8;
 
-  // A call of a reply's record: its subgoal's number, and where that lies in the reply.
-  private static final int NUMBER = 0;
-  private static final int FROM = 1;
-  private static final int TO = 2;
-  private static final int CALL_FIELDS = 3;
+  private static final int NOT_ROUTED = Integer.MIN_VALUE;
 
   final WalkStart start;
   final byte[] shape;
@@ -53,6 +49,7 @@ final class PulledWalk {
   private final WalkRows rows;
   private final Listener listener;
   private final boolean needsEveryOwnRow;
+  private final boolean isOfOtherShape;
 
   /** By peer: the node that the route gives, once it has been needed. */
   private final int[] nodes;
@@ -60,39 +57,36 @@ final class PulledWalk {
   /** By peer, the last node that named a new subgoal there. */
   private final int[] callers;
 
-  private final EntryGroup group = new EntryGroup();
-  private final Row binding = new Row();
-  private final Row answers = new Row();
-  private final Row subgoal = new Row();
-  private final ByteReader subgoalReader = subgoal.reader();
   private final MemoryAccount memory;
-  private final IntArrayList replysCalls = new IntArrayList();
-  private int reservedCallFields;
 
-  /** How many more bytes the answers of the present reply may be made into. */
+  /** The subgoals of the reply that is being taken, by their places. */
+  private final IntArrayList places = new IntArrayList();
+
+  /** For each of its records, the place after that record's last call. */
+  private final IntArrayList endsOfCalls = new IntArrayList();
+
+  private int reservedPlaces;
+
+  /** How many more bytes its answers may be made into. */
   private long allowance;
 
   private boolean isAbandoned;
 
-  interface Listener extends WalkRows.Sink {
-    /**
-     * That subgoal is to go to that node.
-     *
-     * @param partsForTables those that have no record; or else {@link DueCalls#UNTAKEN_PARTS}
-     */
-    void due(int node, Row subgoal, int number, int partsForTables);
+  interface Listener {
+    /** See {@link WalkRows}. */
+    void batchForTables(byte[] batch);
+
+    /** That subgoal is to go with the next visit to that node. */
+    void due(int node, int number);
+
+    /** Those parts of the subgoal have no record, and are to go to that node's tables. */
+    void dueForTables(int node, int number, int parts);
 
     /** That node has called a peer of which neither copy may be used. */
     void unreachable(int caller, Peer peer);
 
     /** See {@link WalkEntry#REFUSED}. */
     void refused(Peer peer);
-
-    /** See {@link org.peerlog.datalog.engine.api.AnswerListener#needsEveryOwnRow}. */
-    boolean needsEveryOwnRow();
-
-    /** See {@link org.peerlog.datalog.engine.api.AnswerListener#keyedRows}. */
-    @Nullable KeyedRows keyedRows();
   }
 
   PulledWalk(
@@ -101,6 +95,7 @@ final class PulledWalk {
       Directory directory,
       Route route,
       MemoryAccount memory,
+      SentRows sent,
       Listener listener) {
     this.start = start;
     this.shape = start.shape().encode();
@@ -112,15 +107,11 @@ final class PulledWalk {
     callers = new int[nodes.length];
     Arrays.fill(nodes, NOT_ROUTED);
     Arrays.fill(callers, route.originNode());
-    KeyedRows keyed =
-        start.shape().bindingWidth() + 1 == KeyedRows.KEY_COLUMNS ? listener.keyedRows() : null;
-    this.rows = new WalkRows(start, keyed, directory, memory, listener);
+    this.rows = new WalkRows(start, memory, sent, listener::batchForTables);
     this.listener = listener;
-    this.needsEveryOwnRow = listener.needsEveryOwnRow();
-    isAbandoned = !subgoals.startAttempt(shape);
-    if (keyed != null && !isAbandoned) {
-      subgoals.numberBy(new KeyedSubgoals(keyed, directory, memory));
-    }
+    this.needsEveryOwnRow = sent.needsEveryOwnRow();
+    isOfOtherShape = !subgoals.startAttempt(shape, start.shape().bindingWidth(), rows.keys, directory);
+    isAbandoned = isOfOtherShape;
   }
 
   /** Whether the query must start over without a walk, since some call has to go by its caller. */
@@ -140,12 +131,9 @@ final class PulledWalk {
     }
     allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * visited.entries().length();
     try {
-      var cursor = new WalkEntry(visited.entries(), start.shape().bindingWidth());
-      while (!isAbandoned && group.read(cursor) && findNodesOfGroup(sender)) {
-        subgoals.number(group);
-        for (int i = 0; i < group.size() && !isAbandoned; i++) {
-          takeEntry(sender, i);
-        }
+      var entry = new WalkEntry(visited.entries(), start.shape().bindingWidth());
+      while (!isAbandoned && entry.next() && findNodeOrAbandon(entry.peer(), sender)) {
+        takeEntry(sender, numberOf(entry.peer(), entry.binding()), entry);
       }
     } catch (MalformedException e) {
       rows.flush(); // The entries before it count as done.
@@ -155,7 +143,7 @@ final class PulledWalk {
   }
 
   /**
-   * Takes the reply to a visit. All its calls are in the table before any record counts as done.
+   * Takes the reply to a visit. All its calls are wanted before any of its records counts as done.
    *
    * @param records a run of {@link RecordEntry}s
    * @throws MalformedException if no honest node would have replied so
@@ -165,9 +153,11 @@ final class PulledWalk {
       throw new MalformedException("a reply that has run no call");
     }
     allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * records.length();
-    replysCalls.clear();
     try {
-      wantCallsOf(sender, records);
+      findPlaces(sender, asked, records);
+      for (int place = asked.size(); place < places.size(); place++) {
+        want(places.getInt(place), WalkSubgoals.BOTH);
+      }
       takeRecords(sender, asked, records);
     } catch (MalformedException e) {
       rows.flush(); // The records before it count as done.
@@ -177,39 +167,32 @@ final class PulledWalk {
   }
 
   /** A path has led to this subgoal. Returns false if it is none of this walk's. */
-  boolean takeLink(int peer, Row link) {
+  boolean takeLink(int peer, Row binding) {
     try {
-      link.checkWidth(start.shape().bindingWidth());
+      binding.checkWidth(start.shape().bindingWidth());
     } catch (MalformedException _) {
       return false;
     }
-    if (!SizeLimits.fits(link) || !findNodeOf(peer, route.originNode())) {
+    if (!SizeLimits.fits(binding) || !findNodeOf(peer, route.originNode())) {
       return false;
     }
-    readSubgoal(subgoal.wrap(new ByteWriter(32).putVarint(peer).putRow(link).asRow()));
-    group.clear();
-    group.addCall(peer, subgoal, binding);
-    subgoals.number(group);
-    want(group.numbers[0], peer, WalkSubgoals.BOTH);
+    int number = numberOf(peer, binding);
+    want(number, WalkSubgoals.BOTH);
     rows.flush();
-    if (subgoals.makeDue(group.numbers[0])) {
-      listForVisit(callerOf(peer), peer, subgoal, group.numbers[0]);
-    }
+    listIfUntaken(callers[peer], number);
     return true;
   }
 
   /**
-   * Lists the subgoals that no site has in hand: those that an earlier attempt left, and those that
+   * Lists the subgoals that nobody has in hand: those that an earlier attempt left, and those that
    * a member says it has sent directly, and that never came.
    */
   void visitUntaken() {
     subgoals.forEachUntaken(
-        (untaken, number) -> {
-          int peer = untaken.reader().getInt();
+        number -> {
+          int peer = subgoals.peerOf(number);
           check(findNodeOf(peer, route.originNode()), "the peer of a subgoal has left");
-          if (subgoals.makeDue(number)) {
-            listForVisit(callerOf(peer), peer, untaken, number);
-          }
+          listIfUntaken(callers[peer], number);
         });
   }
 
@@ -218,7 +201,7 @@ final class PulledWalk {
    */
   void makeOwnRowsOfUnanswered() {
     if (leavesOutOwnRows()) {
-      subgoals.forEachUnanswered(this::makeOwnRow);
+      subgoals.forEachUnanswered(rows::reached);
       rows.flush();
     }
   }
@@ -226,18 +209,13 @@ final class PulledWalk {
   /** Makes those too that were left out, which an earlier attempt may have sent all the same. */
   void makeEveryOwnRow() {
     if (leavesOutOwnRows()) {
-      subgoals.forEachOffered(this::makeOwnRow);
+      subgoals.forEachOffered(rows::reached);
       rows.flush();
     }
   }
 
   private boolean leavesOutOwnRows() {
-    return !needsEveryOwnRow && start.alone() != null;
-  }
-
-  private void makeOwnRow(Row unanswered) {
-    int peer = readSubgoal(unanswered);
-    rows.reached(binding, peer);
+    return !isOfOtherShape && !needsEveryOwnRow && start.alone() != null;
   }
 
   /** The peers that this attempt's walk has led to, whether or not their visits have left. */
@@ -250,11 +228,8 @@ final class PulledWalk {
     return peer >= 0 && peer < callers.length ? callers[peer] : route.originNode();
   }
 
-  /** Abandons the walk if a peer is not in the directory. */
-  private boolean findNodesOfGroup(int sender) {
-    for (int i = 0; i < group.size(); i++) {
-      isAbandoned |= !findNodeOf(group.peer(i), sender);
-    }
+  private boolean findNodeOrAbandon(int peer, int caller) {
+    isAbandoned |= !findNodeOf(peer, caller);
     return !isAbandoned;
   }
 
@@ -271,169 +246,151 @@ final class PulledWalk {
     return true;
   }
 
-  private void wantCallsOf(int sender, Row records) {
-    group.clear();
-    var entry = new RecordEntry(records, start.shape().bindingWidth());
-    while (!isAbandoned && entry.next()) {
-      while (!isAbandoned && entry.nextCall()) {
-        group.addCall(entry.callee(), entry.subgoal(), entry.binding());
-        if (group.size() == EntryGroup.SIZE) {
-          wantGroup(sender);
-        }
-      }
-    }
-    wantGroup(sender);
+  private int numberOf(int peer, Row binding) {
+    places.clear();
+    subgoals.number(peer, binding, places);
+    subgoals.finishNumbering(places);
+    return places.getInt(0);
   }
 
-  private void wantGroup(int sender) {
-    if (group.size() > 0 && findNodesOfGroup(sender)) {
-      if (replysCalls.size() + CALL_FIELDS * group.size() > reservedCallFields) {
-        int more = reservedCallFields + CALL_FIELDS * EntryGroup.SIZE;
-        memory.reserve((long) Integer.BYTES * more);
-        replysCalls.ensureCapacity(reservedCallFields += more);
-      }
-      subgoals.number(group);
-      for (int i = 0; i < group.size(); i++) {
-        group.binding(i, binding);
-        want(group.numbers[i], group.peer(i), WalkSubgoals.BOTH);
-        replysCalls.add(group.numbers[i]);
-        replysCalls.add(group.subgoal(i, subgoal).from());
-        replysCalls.add(subgoal.to());
-      }
+  private void findPlaces(int sender, SentCalls asked, Row records) {
+    places.clear();
+    endsOfCalls.clear();
+    for (int place = 0; place < asked.size(); place++) {
+      places.add(asked.number(place));
     }
-    group.clear();
+    int end = asked.size();
+    var entry = new RecordEntry(records, start.shape().bindingWidth());
+    while (!isAbandoned && entry.next()) {
+      if (entry.place() >= end) {
+        throw new MalformedException("a record of a call that was never made");
+      }
+      while (entry.nextCall() && findNodeOrAbandon(entry.callee(), sender)) {
+        if (++end > reservedPlaces) {
+          memory.reserve(PLACE_BYTES * (2L * end - reservedPlaces));
+          reservedPlaces = 2 * end;
+        }
+        subgoals.number(entry.callee(), entry.binding(), places);
+      }
+      endsOfCalls.add(end);
+    }
+    subgoals.finishNumbering(places);
   }
 
   /** Goes through the reply's places, of which those with no entry are still to be called. */
   private void takeRecords(int sender, SentCalls asked, Row records) {
     var entry = new RecordEntry(records, start.shape().bindingWidth());
     boolean hasEntry = entry.next();
-    int places = asked.size() + replysCalls.size() / CALL_FIELDS;
-    for (int place = 0; place < places && !isAbandoned; place++) {
-      int number;
-      int parts = WalkSubgoals.BOTH;
-      if (place < asked.size()) {
-        number = asked.number(place);
-        parts = asked.parts(place);
-        asked.subgoal(place, subgoal);
+    int record = 0;
+    for (int place = 0; place < places.size() && !isAbandoned; place++) {
+      int number = places.getInt(place);
+      boolean wasAsked = place < asked.size();
+      int parts = wasAsked ? asked.parts(place) : WalkSubgoals.BOTH;
+      if (wasAsked) {
         subgoals.giveBack(number, parts);
-      } else {
-        int at = (place - asked.size()) * CALL_FIELDS;
-        number = replysCalls.getInt(at + NUMBER);
-        subgoal.wrap(records.bytes(), replysCalls.getInt(at + FROM), replysCalls.getInt(at + TO));
       }
       if (hasEntry && entry.place() == place) {
-        takeRecord(sender, number, parts, entry);
+        int firstCall = record == 0 ? asked.size() : endsOfCalls.getInt(record - 1);
+        takeRecord(sender, number, parts, entry, firstCall, endsOfCalls.getInt(record++));
         hasEntry = entry.next();
       }
-      if (subgoals.makeDue(number)) {
-        int peer = readSubgoal(subgoal);
-        listForVisit(place < asked.size() ? callers[peer] : sender, peer, subgoal, number);
-      }
-    }
-    if (hasEntry && !isAbandoned) {
-      throw new MalformedException("a record of a call that was never made");
+      listIfUntaken(wasAsked ? callers[subgoals.peerOf(number)] : sender, number);
     }
   }
 
-  /** Of {@link #subgoal}, whose parts were asked for. */
-  private void takeRecord(int sender, int number, int parts, RecordEntry entry) {
-    int peer = readSubgoal(subgoal);
-    if (nodes[peer] != sender) {
+  /**
+   * @param parts those that were asked for
+   */
+  private void takeRecord(
+      int sender, int number, int parts, RecordEntry entry, int firstCall, int endOfCalls) {
+    if (nodes[subgoals.peerOf(number)] != sender) {
       throw new MalformedException("a record of another node's peer");
     }
     if (entry.has(RecordEntry.REFUSED)) {
-      refuse(peer);
+      refuse(number);
     } else if (entry.has(RecordEntry.FAILED)) {
       var _ = subgoals.take(number, parts);
     } else {
-      enter(number, peer, entry.flags() & parts, entry.answers());
-      int forTables = subgoals.take(number, parts);
-      if (forTables != 0) {
-        listener.due(sender, subgoal, number, forTables);
+      enter(number, entry.flags() & parts, entry.answers(), firstCall, endOfCalls);
+      int lacking = subgoals.take(number, parts);
+      if (lacking != 0) {
+        listener.dueForTables(sender, number, lacking);
       }
     }
   }
 
-  /** Of the group, which a site has reported. */
-  private void takeEntry(int sender, int entry) {
-    int flags = group.flags(entry);
-    int peer = group.peer(entry);
-    int number = group.numbers[entry];
+  /** What a site has reported of one subgoal. */
+  private void takeEntry(int sender, int number, WalkEntry entry) {
     int done =
-        ((flags & WalkEntry.CALLED) != 0 ? WalkEntry.CALL : 0)
-            | ((flags & WalkEntry.ANSWERED) != 0 ? WalkEntry.OFFER : 0);
-    int wanted = (flags & WalkSubgoals.BOTH) | done;
-    boolean isKept = (flags & WalkEntry.KEPT) != 0;
-    group.binding(entry, binding);
-    want(number, peer, wanted);
-    if (nodes[peer] == sender) {
-      if ((flags & WalkEntry.REFUSED) != 0) {
-        refuse(peer);
+        (entry.has(WalkEntry.CALLED) ? WalkEntry.CALL : 0)
+            | (entry.has(WalkEntry.ANSWERED) ? WalkEntry.OFFER : 0);
+    int wanted = (entry.flags() & WalkSubgoals.BOTH) | done;
+    want(number, wanted);
+    if (nodes[entry.peer()] == sender) {
+      if (entry.has(WalkEntry.REFUSED)) {
+        refuse(number);
       }
-      enter(number, peer, done, (done & WalkEntry.OFFER) == 0 ? Row.EMPTY : group.answers(entry, answers));
-      if (isKept) {
+      enter(number, done, entry.answers(), 0, 0);
+      if (entry.has(WalkEntry.KEPT)) {
         var _ = subgoals.take(number, wanted);
       }
     }
-    if (!isKept && subgoals.makeDue(number)) {
-      listForVisit(sender, peer, group.subgoal(entry, subgoal), number);
+    if (!entry.has(WalkEntry.KEPT)) {
+      listIfUntaken(sender, number);
     }
   }
 
-  /** Of {@link #binding}. */
-  private void want(int number, int peer, int parts) {
+  private void want(int number, int parts) {
     if (needsEveryOwnRow
         && (parts & WalkEntry.OFFER) != 0
         && !subgoals.isWanted(number, WalkEntry.OFFER)) {
-      rows.reached(binding, peer);
+      rows.reached(number);
     }
     subgoals.advance(number, parts, 0, 0);
   }
 
   /**
-   * The one place where a record enters the table. It must be of {@link #binding}, its maker must
-   * have given it in this attempt, and all its calls must be wanted already.
+   * The one place where a record enters the table. Its maker must have given it in this attempt,
+   * and all its calls must be wanted already.
    *
    * @param parts those that the record has
+   * @param firstCall until {@code endOfCalls}, the {@link #places} of its calls, if they are known
    */
-  private void enter(int number, int peer, int parts, Row given) {
+  private void enter(int number, int parts, Row answers, int firstCall, int endOfCalls) {
     int done = parts;
     if ((parts & WalkEntry.OFFER) != 0 && !subgoals.isDone(number, WalkEntry.OFFER)) {
-      allowance -= rows.bytesOnceJoined(binding, given);
+      allowance -= rows.bytesOnceJoined(number, answers);
       if (allowance < 0) {
         isAbandoned = true;
         return;
       }
-      if (!needsEveryOwnRow && given.length() == 0) {
-        rows.reached(binding, peer);
+      if (!needsEveryOwnRow && answers.length() == 0) {
+        rows.reached(number);
       }
-      if (!rows.answered(number, binding, peer, given)) {
+      if (!rows.answered(number, answers, places, firstCall, endOfCalls)) {
         done &= ~WalkEntry.OFFER;
       }
     }
     subgoals.advance(number, parts, parts, done);
   }
 
-  private void refuse(int peer) {
+  private void refuse(int number) {
     isAbandoned = true;
-    listener.refused(requireNonNull(directory.peer(peer)));
+    listener.refused(requireNonNull(directory.peer(subgoals.peerOf(number))));
   }
 
-  /** Returns its peer, and makes {@link #binding} its binding. */
-  private int readSubgoal(Row encoded) {
-    int peer = subgoalReader.wrap(encoded).getInt();
-    subgoalReader.getRow(binding);
-    return peer;
-  }
-
-  private void listForVisit(int caller, int peer, Row due, int number) {
+  /** Its peer's node must have been found. */
+  private void listIfUntaken(int caller, int number) {
+    if (!subgoals.makeDue(number)) {
+      return;
+    }
+    int peer = subgoals.peerOf(number);
     callers[peer] = caller;
     if (nodes[peer] == Route.NOWHERE) {
       var _ = subgoals.takeForVisit(number);
       listener.unreachable(caller, requireNonNull(directory.peer(peer)));
     } else {
-      listener.due(nodes[peer], due, number, DueCalls.UNTAKEN_PARTS);
+      listener.due(nodes[peer], number);
     }
   }
 }

@@ -5,30 +5,28 @@ import java.util.BitSet;
 import java.util.List;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.value.ByteWriter;
-import org.peerlog.datalog.value.Row;
 
 /** The calls of one frame. A visit's are kept until its reply, which names them by their places. */
 final class SentCalls {
-  /** A run of {@link WalkEntry}s. */
-  private final ByteWriter entries;
+  private static final int USUAL_CALL_BYTES = 24;
 
-  /** By place: the subgoal's number, and where its entry ends. */
+  private final WalkSubgoals subgoals;
   private final int[] numbers;
-
-  private final int[] ends;
-  private final BitSet peers = new BitSet();
+  private final byte[] parts;
+  private ByteWriter entries;
   private int size;
 
-  SentCalls(int mostCalls, int usualBytes) {
-    entries = new ByteWriter(usualBytes);
+  SentCalls(WalkSubgoals subgoals, int mostCalls) {
+    this.subgoals = subgoals;
     numbers = new int[mostCalls];
-    ends = new int[mostCalls];
+    parts = new byte[mostCalls];
+    entries = new ByteWriter(USUAL_CALL_BYTES * mostCalls);
   }
 
-  void add(int number, int parts, int peer, Row subgoal) {
+  void add(int number, int askedParts) {
     numbers[size] = number;
-    ends[size++] = entries.putByte(parts).putRaw(subgoal).size();
-    peers.set(peer);
+    parts[size++] = (byte) askedParts;
+    entries.putByte(askedParts).putRaw(subgoals.subgoal(number));
   }
 
   int size() {
@@ -39,20 +37,28 @@ final class SentCalls {
     return size == 0;
   }
 
-  int bytes() {
-    return entries.size();
+  boolean hasRoom(int mostBytes) {
+    return size < numbers.length && (size == 0 || entries.size() < mostBytes);
   }
 
+  /** Once its entries have been taken. */
   long memoryBytes() {
-    return entries.array().length + 2L * Integer.BYTES * numbers.length;
+    return (Integer.BYTES + 1L) * numbers.length;
   }
 
-  byte[] encode() {
-    return entries.toArray();
+  /** A run of {@link WalkEntry}s. It may be called only once. */
+  byte[] takeEntries() {
+    byte[] taken = entries.toArray();
+    entries = new ByteWriter(0);
+    return taken;
   }
 
   /** Each once. */
   List<Integer> peers() {
+    var peers = new BitSet();
+    for (int place = 0; place < size; place++) {
+      peers.set(subgoals.peerOf(numbers[place]));
+    }
     return IntArrayList.toList(peers.stream());
   }
 
@@ -61,15 +67,6 @@ final class SentCalls {
   }
 
   int parts(int place) {
-    return entries.array()[startOf(place)];
-  }
-
-  /** As {@link WalkEntry#subgoal} gives it. */
-  Row subgoal(int place, Row view) {
-    return view.wrap(entries.array(), startOf(place) + 1, ends[place]);
-  }
-
-  private int startOf(int place) {
-    return place == 0 ? 0 : ends[place - 1];
+    return parts[place];
   }
 }

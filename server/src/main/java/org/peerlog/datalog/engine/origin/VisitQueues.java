@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -45,8 +46,9 @@ final class VisitQueues {
   private static final int NARROW_SHARE = 5;
 
   /** With more to send, the work outweighs the frames, and should be done side by side. */
-  private static final int NARROW_ROUND_BYTES = 32 << 10;
+  private static final int NARROW_ROUND_CALLS = 1024;
 
+  private static final int QUEUED_CALL_BYTES = 8;
   private static final int LANE_BYTES = 512;
   private static final int CHECK_BYTES = 64;
 
@@ -72,7 +74,6 @@ final class VisitQueues {
   private long callsAdded;
   private long callsQueued;
   private long callsOut;
-  private long queuedBytes;
   private long outBytes;
   private int checksQueued;
   private int nextId;
@@ -102,8 +103,13 @@ final class VisitQueues {
 
   private static final class Lane {
     final int node;
-    final DueCalls due = new DueCalls();
-    @Nullable DueCalls forTables;
+
+    /** The numbers of subgoals, some of which their node may have reached since. */
+    final IntArrayFIFOQueue due = new IntArrayFIFOQueue(4);
+
+    /** For each subgoal that has no record, its number and then its parts. */
+    final IntArrayFIFOQueue forTables = new IntArrayFIFOQueue(0);
+
     List<Visit.Check> checks = List.of();
     CriticalPath path = CriticalPath.START;
     int credit = Visit.FIRST_CREDIT;
@@ -126,19 +132,21 @@ final class VisitQueues {
   }
 
   /**
-   * @param parts {@link DueCalls#UNTAKEN_PARTS}, or else those that have been taken for the tables
    * @param path of the reply or the report that has led to it
    */
-  void add(int node, int number, int parts, Row subgoal, CriticalPath path, long now) {
+  void add(int node, int number, CriticalPath path, long now) {
     Lane lane = laneOf(node, path);
-    if (parts != DueCalls.UNTAKEN_PARTS && lane.forTables == null) {
-      lane.forTables = new DueCalls();
-    }
-    DueCalls queue = parts == DueCalls.UNTAKEN_PARTS ? lane.due : lane.forTables;
-    queuedBytes -= queue.memoryBytes();
-    queue.add(number, parts, subgoal);
-    queuedBytes += queue.memoryBytes();
+    lane.due.enqueue(number);
     callsAdded++;
+    callsQueued++;
+    review(lane, now);
+  }
+
+  /** Those parts must have been taken. */
+  void addForTables(int node, int number, int parts, CriticalPath path, long now) {
+    Lane lane = laneOf(node, path);
+    lane.forTables.enqueue(number);
+    lane.forTables.enqueue(parts);
     callsQueued++;
     review(lane, now);
   }
@@ -187,7 +195,7 @@ final class VisitQueues {
   }
 
   long memoryBytes() {
-    return 2 * queuedBytes + outBytes + (long) LANE_BYTES * lanes.size() + (long) CHECK_BYTES * checksQueued;
+    return QUEUED_CALL_BYTES * callsQueued + outBytes + (long) LANE_BYTES * lanes.size() + (long) CHECK_BYTES * checksQueued;
   }
 
   /** When to call {@link #sendDue}, or {@link Long#MAX_VALUE} if there is nothing to send. */
@@ -250,12 +258,12 @@ final class VisitQueues {
     if (lane.isFull || lane.isHeldBack) {
       return;
     }
-    int forTables = lane.forTables == null ? 0 : lane.forTables.count();
-    lane.isFull = forTables >= FULL_CALLS || (lane.due.count() >= FULL_CALLS && hasRoom(lane, now));
+    int forTables = lane.forTables.size() / 2;
+    lane.isFull = forTables >= FULL_CALLS || (lane.due.size() >= FULL_CALLS && hasRoom(lane, now));
     if (lane.isFull) {
       full.add(lane);
     }
-    boolean hasCalls = forTables > 0 || (lane.due.count() > 0 && lane.visitsOut == 0);
+    boolean hasCalls = forTables > 0 || (!lane.due.isEmpty() && lane.visitsOut == 0);
     if (!lane.isWaiting && (lane.isFull || hasCalls || !lane.checks.isEmpty())) {
       lane.isWaiting = true;
       lane.waitsSince = now;
@@ -270,7 +278,7 @@ final class VisitQueues {
   private void sendRound(long now) {
     List<Lane> leaving = new ArrayList<>(waiting);
     round.begin(now);
-    if (now < pace.narrowUntil && queuedBytes <= NARROW_ROUND_BYTES && checksQueued == 0) {
+    if (now < pace.narrowUntil && callsQueued <= NARROW_ROUND_CALLS && checksQueued == 0) {
       // A visit to the origin's own node takes no frame.
       leaving =
           lanes.get(pace.originNode) instanceof Lane own && own.isWaiting
@@ -301,15 +309,13 @@ final class VisitQueues {
     if (!sender.takesVisits(lane.node)) {
       isAwaited = callTables(lane, lane.due, now);
     } else {
-      while (maySendCalls && lane.due.count() > 0 && hasRoom(lane, now)) {
-        isAwaited |= visit(lane, take(lane.due, lane.credit), checks, now);
+      while (maySendCalls && !lane.due.isEmpty() && hasRoom(lane, now)) {
+        isAwaited |= visit(lane, take(lane, lane.due, lane.credit), checks, now);
         checks = List.of();
       }
-      isAwaited |= !checks.isEmpty() && visit(lane, new SentCalls(0, 0), checks, now);
+      isAwaited |= !checks.isEmpty() && visit(lane, new SentCalls(subgoals, 0), checks, now);
     }
-    if (lane.forTables != null) {
-      var _ = callTables(lane, lane.forTables, now);
-    }
+    var _ = callTables(lane, lane.forTables, now);
     return isAwaited;
   }
 
@@ -329,14 +335,14 @@ final class VisitQueues {
     return true;
   }
 
-  private boolean callTables(Lane lane, DueCalls queue, long now) {
+  private boolean callTables(Lane lane, IntArrayFIFOQueue queue, long now) {
     boolean hasSent = false;
-    while (queue.count() > 0 && !lane.isHeldBack) {
+    while (!queue.isEmpty() && !lane.isHeldBack) {
       if (sender.isCongested(lane.node)) {
         lane.isHeldBack = true;
         heldBack.add(lane);
         retryAt = Math.min(retryAt, now + BatchRelay.CONGESTION_RETRY_MILLIS);
-      } else if (take(queue, MOST_CALLS) instanceof SentCalls calls && !calls.isEmpty()) {
+      } else if (take(lane, queue, MOST_CALLS) instanceof SentCalls calls && !calls.isEmpty()) {
         sender.callTables(lane.node, calls, lane.path);
         hasSent = true;
       }
@@ -344,12 +350,17 @@ final class VisitQueues {
     return hasSent;
   }
 
-  private SentCalls take(DueCalls queue, int mostCalls) {
-    callsQueued -= queue.count();
-    queuedBytes -= queue.memoryBytes();
-    SentCalls calls = queue.take(subgoals, mostCalls, pace.mostBytes);
-    callsQueued += queue.count();
-    queuedBytes += queue.memoryBytes();
+  /** The oldest of one of the lane's queues, but for those that are done or taken by now. */
+  private SentCalls take(Lane lane, IntArrayFIFOQueue queue, int mostCalls) {
+    var calls = new SentCalls(subgoals, Math.min(queue.size(), mostCalls));
+    while (!queue.isEmpty() && calls.hasRoom(pace.mostBytes)) {
+      int number = queue.dequeueInt();
+      int parts = queue == lane.due ? subgoals.takeForVisit(number) : queue.dequeueInt();
+      if (parts != 0) {
+        calls.add(number, parts);
+      }
+      callsQueued--;
+    }
     return calls;
   }
 }
