@@ -1,5 +1,8 @@
 package org.peerlog.simulation;
 
+import org.peerlog.datalog.engine.RecordEntries;
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.engine.wire.Visit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,6 +44,15 @@ final class Calls {
       case Message.Work work -> note(work, work.id(), from, calleesIn(work.batch()));
       case Message.TableCalls visit ->
           note(visit, visit.id(), from, peersIn(WalkEntries.read(visit.calls())));
+      case Visit visit -> note(visit, 0, from, peersIn(WalkEntries.read(visit.calls())));
+      case VisitReply reply ->
+          note(
+              reply,
+              0,
+              from,
+              RecordEntries.read(reply.records()).stream()
+                  .flatMap(entry -> entry.calls().stream().map(RecordEntries.Call::peer))
+                  .collect(Collectors.toSet()));
       case Message.Report report -> {
         note(report, 0, from, calleesIn(report.batch()));
         report
@@ -54,7 +66,9 @@ final class Calls {
 
   /** An open call of the origin's own site may wait for its round until the deadline. */
   void sentToSelf(int node, Message message) {
-    if (message instanceof Message.Report report) {
+    if (message instanceof Message.OfVisit) {
+      sent(node, message);
+    } else if (message instanceof Message.Report report) {
       report
           .visited()
           .forEach(each -> note(report, 0, node, peersIn(WalkEntries.read(each.entries()))));

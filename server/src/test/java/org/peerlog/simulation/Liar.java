@@ -1,5 +1,8 @@
 package org.peerlog.simulation;
 
+import org.peerlog.datalog.engine.wire.EndedQueries;
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.engine.wire.Visit;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -66,6 +69,10 @@ final class Liar {
     SPEAK_FOR_A_VISIT,
     /** Says that it has sent its own open calls directly, and sends none. */
     WITHHOLD_CALLS,
+    /** Replies to a visit to another node. */
+    REPLY_TO_VISIT,
+    /** Adds to its own reply a record of another's peer. */
+    FORGE_RECORD,
     /** Visits a node as only the origin may. */
     VISIT,
     /** Sends what only the origin may. */
@@ -125,6 +132,9 @@ final class Liar {
     long site;
     @Nullable Long enginesSite;
     int[] waiting = {};
+
+    /** By id, how many calls each visit to it had. */
+    final Map<Integer, Integer> callsOfVisits = new HashMap<>();
 
     /** For each report that it has sent, the number of its engine's last report by then. */
     final List<Integer> enginesReports = new ArrayList<>();
@@ -240,6 +250,9 @@ final class Liar {
     if (!(attempts.get(key) instanceof Known known) || known.origin == node) {
       return frame;
     }
+    if (from == node && message instanceof VisitReply reply) {
+      return codec.encode(falsify(known, reply));
+    }
     if (from == node) {
       return message instanceof Message.Report report ? renumber(known, report) : frame;
     }
@@ -247,6 +260,10 @@ final class Liar {
       overhear(new Overheard(known, message, from, to, work.id()), work.batch());
     } else if (message instanceof Message.TableCalls visit) {
       overhear(new Overheard(known, message, from, to, visit.id()), asBatch(known, visit));
+    } else if (message instanceof Visit visit && to == node) {
+      known.callsOfVisits.put(visit.id(), WalkEntries.read(visit.calls()).size());
+    } else if (message instanceof Visit visit) {
+      overhear(new Overheard(known, message, from, to, visit.id()), new byte[0]);
     } else if (message instanceof Message.Bundle bundle) {
       var checks = new Overheard(known, message, from, to, 0);
       if (lies.contains(Lie.REPLY_TO_CHECK) && !bundle.letters().isEmpty() && wantsToLie(checks)) {
@@ -292,6 +309,24 @@ final class Liar {
     return codec.encode(copy.build(report, known.site, sequence));
   }
 
+  private VisitReply falsify(Known known, VisitReply honest) {
+    Lie lie = dice.pick(lies);
+    if (liesTo(honest.query()).size() >= liesPerQuery || !dice.chance(eagerness)) {
+      return honest;
+    }
+    VisitReply forged = lie == Lie.HINT ? VisitLies.withHint(honest, falsePath()) : null;
+    if (lie == Lie.FORGE_RECORD && known.callsOfVisits.get(honest.visit()) instanceof Integer asked) {
+      forged =
+          VisitLies.withForgedRecord(
+              honest, asked, peer -> requireNonNull(directory.peer(peer)).livesOn(node), dice);
+    }
+    if (forged == null) {
+      return honest;
+    }
+    told.computeIfAbsent(honest.query(), _ -> new ArrayList<>()).add(lie);
+    return forged;
+  }
+
   private static Message.Visited withAllKept(Message.Visited honest) {
     List<WalkEntries.Entry> kept =
         WalkEntries.read(honest.entries()).stream()
@@ -334,10 +369,20 @@ final class Liar {
       case SPEAK_FOR_A_VISIT -> {
         return speakForOthers(heard, calls);
       }
-      case WITHHOLD_CALLS -> {
+      case WITHHOLD_CALLS, FORGE_RECORD -> {
         return false;
       }
+      case REPLY_TO_VISIT -> {
+        if (!(heard.message instanceof Visit visit)) {
+          return false;
+        }
+        inject(heard.known.origin, VisitLies.replyTo(visit, dice));
+      }
       case VISIT -> {
+        if (heard.message instanceof Visit visit && visit.calls().length > 0) {
+          inject(heard.to, VisitLies.posing(visit, madeUp(1)));
+          return true;
+        }
         if (!(heard.message instanceof Message.TableCalls visit)) {
           return false;
         }
@@ -462,6 +507,7 @@ final class Liar {
         dice.pick(
             List.of(
                 new Message.Finish(query, attempt),
+                new EndedQueries(new long[] {query}),
                 new Message.Release(query, attempt, dice.bits(), dice.below(2), 1000),
                 new Message.VersionPins(query, attempt, heard.known.terms, millis, old))));
   }
@@ -610,6 +656,10 @@ final class Liar {
 
   /** With the version that the true reply will most likely have. */
   private boolean replyToChecks(Overheard heard) {
+    if (heard.message instanceof Visit visit && !visit.checks().isEmpty()) {
+      inject(heard.known.origin, VisitLies.replyToChecks(visit, network.links(), madeUp(1), consortium));
+      return true;
+    }
     if (!(heard.message instanceof Message.Bundle bundle) || bundle.letters().isEmpty()) {
       return false;
     }

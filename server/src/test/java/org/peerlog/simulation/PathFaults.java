@@ -200,6 +200,11 @@ final class PathFaults implements Wiretap.PathListener {
     }
   }
 
+  @Override
+  public void repliedInWalk(long query) {
+    note(query, "had links checked in visits");
+  }
+
   /** A write, a fault or both, at a peer that the frame which is being sent concerns. */
   private void strike(long query, Peer peer, int node) {
     blowsLeft--;

@@ -1,5 +1,7 @@
 package org.peerlog.simulation;
 
+import java.util.function.IntPredicate;
+import org.peerlog.datalog.engine.wire.Visit;
 import static org.peerlog.simulation.Scheduler.MILLISECOND;
 
 import java.util.ArrayList;
@@ -45,6 +47,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   /** How busy it takes itself to be, since work takes no time here. */
   IntSupplier busyPercent = () -> 0;
+
+  /** The nodes that it takes to be of a release without visits. That may change at any time. */
+  IntPredicate isOlder = _ -> false;
 
   boolean isBeingAsked;
   long crashedAt = Long.MIN_VALUE;
@@ -344,6 +349,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   @Override
   public boolean isCongested(int node) {
     return network.link(id, node).congestions > 0;
+  }
+
+  @Override
+  public int wireVersion(int node) {
+    return isOlder.test(node) ? Visit.FIRST_WIRE_VERSION - 1 : Links.super.wireVersion(node);
   }
 
   @Override

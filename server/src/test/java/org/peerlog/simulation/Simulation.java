@@ -83,6 +83,7 @@ final class Simulation {
       network.nodes.add(
           new SimulatedNode(id, scheduler, network, consortium, tuning, dice.split()));
     }
+    mixReleases(new Dice(seed + (1L << 43)));
     nemesis = new Nemesis(scheduler, network, consortium.directory, learnsPaths, dice.split());
     pathFaults = new PathFaults(scheduler, network, consortium, nemesis, extras.split());
     wiretap.pathListener = pathFaults;
@@ -131,7 +132,7 @@ final class Simulation {
   }
 
   /**
-   * Round trips take over 10 ms, so calls go directly and rounds keep another pace. Even seeds
+   * Round trips take over 10 ms, so batches go directly and rounds keep another pace. Even seeds
    * learn paths, and odd ones ask pulled walks. Every third has busy nodes.
    */
   static Coverage runFarApart(long seed, boolean tracing) {
@@ -243,6 +244,18 @@ final class Simulation {
   /** The seed chooses everything but the rules, facts and queries. */
   static Coverage run(long seed, Workload workload) {
     return new Simulation(seed, _ -> workload, /* proving= */ false, /* tracing= */ false).run();
+  }
+
+  /** Some nodes are of an older release, or seem so for as long as a link is not connected. */
+  private void mixReleases(Dice releases) {
+    if (releases.chance(0.25)) {
+      long older = releases.bits();
+      double unconnected = releases.pick(0, 20) / 100.0;
+      for (SimulatedNode node : network.nodes) {
+        node.isOlder =
+            other -> ((older >> node.id | older >> other) & 1) != 0 || releases.chance(unconnected);
+      }
+    }
   }
 
   private Liar addLiar(long seed, List<Liar.Lie> lies) {

@@ -131,7 +131,8 @@ class SimulationTest {
             "met a write during a check",
             "started below a negation or aggregate",
             "started in a traced call",
-            "started with a continuation")) {
+            "started with a continuation",
+"had links checked in visits")) {
       assertThat(coverage.counts()).containsKey("paths: complete queries that " + met);
     }
     for (Liar.Lie lie : Liar.Lie.ABOUT_PATHS) {
@@ -161,7 +162,13 @@ class SimulationTest {
     assertThat(coverage.counts().get("visits")).isGreaterThan(1000);
     assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(50);
     assertThat(coverage.counts())
-        .containsKeys("lies: " + Liar.Lie.SPEAK_FOR_A_VISIT, "lies: " + Liar.Lie.VISIT);
+        .containsKeys(
+            "lies: " + Liar.Lie.SPEAK_FOR_A_VISIT,
+            "lies: " + Liar.Lie.VISIT,
+            "lies: " + Liar.Lie.REPLY_TO_VISIT,
+            "lies: " + Liar.Lie.FORGE_RECORD);
+    assertThat(coverage.counts().get("visits of long walks")).isGreaterThan(100);
+    assertThat(coverage.counts().get("frames with a walk's calls for tables")).isGreaterThan(1000);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package org.peerlog.simulation;
 
+import org.peerlog.datalog.engine.WalkEntries;
+import org.peerlog.datalog.engine.RecordEntries;
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.engine.wire.Visit;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -37,6 +41,8 @@ final class Wiretap {
     void checked(long query, int node, List<SubgoalId> links);
 
     void started(long query, int node, CallHeader header, SubgoalId link);
+
+    void repliedInWalk(long query);
   }
 
   /** One frame, from when it is sent until the first of its duplicates reaches an engine. */
@@ -53,7 +59,13 @@ final class Wiretap {
 
     void arrived() {
       calls.arrived(to, message);
-      boolean first = underway(message.query(), message.attempt()).remove(this);
+      Set<Passage> ofAttempt = underway(message.query(), message.attempt());
+      // A visit is under way until a reply to it has arrived.
+      boolean first = message instanceof Visit || ofAttempt.remove(this);
+      if (message instanceof VisitReply reply) {
+        ofAttempt.removeIf(
+            each -> each.to == from && each.message instanceof Visit it && it.id() == reply.visit());
+      }
       if (message instanceof Message.Bundle bundle) {
         for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
           underway(bundle.query(), bundle.attempt()).remove(sealedBatches.remove(sealedBatch.id()));
@@ -82,6 +94,10 @@ final class Wiretap {
                     .map(sealedBatch -> Long.toHexString(sealedBatch.id()))
                     .toList()
                     .toString();
+            case Visit visit ->
+                "%d %s checks %s".formatted(visit.id(), WalkEntries.read(visit.calls()), visit.checks());
+            case VisitReply reply ->
+                "%d %s %s %s".formatted(reply.visit(), RecordEntries.read(reply.records()), reply.peers(), reply.failures());
             default -> message.toString();
           };
       return "n%d>n%d %x/%x %s %s"
@@ -115,6 +131,8 @@ final class Wiretap {
   private long frames;
   private long sealed;
   private long visits;
+  private long longVisits;
+  private long tableCalls;
   private long unopened;
   private long fingerprint;
 
@@ -157,9 +175,21 @@ final class Wiretap {
     if (message instanceof Message.Work work) {
       offers.read(work, to);
     }
-    if (message instanceof Message.TableCalls visit) {
+    if (message instanceof Message.TableCalls calls) {
+      tableCalls++;
+      offers.queries.add(calls.query());
+    }
+    if (message instanceof Visit visit) {
       visits++;
+      longVisits += visit.isLong() ? 1 : 0;
       offers.queries.add(visit.query());
+      if (!visit.checks().isEmpty()) {
+        List<SubgoalId> links = visit.checks().stream().map(Visit.Check::link).toList();
+        requireNonNull(pathListener).checked(visit.query(), to, links);
+      }
+    }
+    if (message instanceof VisitReply reply && !reply.paths().replies().isEmpty()) {
+      requireNonNull(pathListener).repliedInWalk(reply.query());
     }
     if (message instanceof Message.Report report) {
       report.sealedBatches().forEach(sealedBatch -> sent(from, report, sealedBatch));
@@ -194,6 +224,7 @@ final class Wiretap {
   private boolean mustArrive(int from, Message message) {
     return switch (message) {
       case Message.Ledgered _ -> true;
+      case Visit visit -> visit.calls().length > 0;
       case Message.Bundle bundle -> !bundle.sealedBatches().isEmpty() || bundle.letters().isEmpty();
       case Message.Report report ->
           report.consumed().length > 0
@@ -211,6 +242,14 @@ final class Wiretap {
 
   long visits() {
     return visits;
+  }
+
+  long longVisits() {
+    return longVisits;
+  }
+
+  long tableCalls() {
+    return tableCalls;
   }
 
   long sealedBatches() {

@@ -12,6 +12,7 @@ package org.peerlog.datalog.engine.api;
  *     paused
  * @param heavyMillis the recent work that makes an asker heavy at a worker. Usually that is about a
  *     sixth of its time, where the busiest origin asks a tenth.
+ * @param longWalkMillis a large walk with more time left than this gives way to other queries
  */
 public record EngineLimits(
     int sliceFuel,
@@ -20,7 +21,13 @@ public record EngineLimits(
     int sealedBatchBytes,
     int fewNodes,
     int inlineFuel,
-    int heavyMillis) {
+    int heavyMillis,
+    int longWalkMillis) {
+  private static final int USUAL_LONG_WALK_MILLIS = 120_000;
+
+  public EngineLimits(int sliceFuel, int flushFuel, int batchBytes, int sealedBatchBytes, int fewNodes, int inlineFuel, int heavyMillis) {
+    this(sliceFuel, flushFuel, batchBytes, sealedBatchBytes, fewNodes, inlineFuel, heavyMillis, USUAL_LONG_WALK_MILLIS);
+  }
 
   public static EngineLimits usual(int fewNodes) {
     return new EngineLimits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768, 400);

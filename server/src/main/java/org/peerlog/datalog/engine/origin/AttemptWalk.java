@@ -67,7 +67,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
                 policy.isNetworkSlow(),
                 attempt.startedAt + narrowMillis,
                 shared.deadline(),
-                context.limits().batchBytes()));
+                context.limits()));
     records = new PulledWalk(start, subgoals, directory, attempt.route, shared.memory(), shared.results().rows(), this);
   }
 

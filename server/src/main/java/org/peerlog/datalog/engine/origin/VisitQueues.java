@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import org.peerlog.datalog.engine.api.EngineLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -26,8 +27,8 @@ import org.peerlog.datalog.value.Row;
  * given to the {@link Sender} for the tables, until the reply to its visit comes.
  */
 final class VisitQueues {
-  /** So many calls are worth a frame, and do not wait for more. */
-  private static final int FULL_CALLS = 256;
+  /** A batch's bytes over this are the calls that are worth a frame, usually 256. */
+  private static final int FULL_CALLS_DIVISOR = 4096;
 
   /** An audit's full visits follow one another, so that the node and the origin work together. */
   private static final int MOST_OUT = 8;
@@ -35,12 +36,10 @@ final class VisitQueues {
   /** Whatever a node's credit is. */
   private static final int MOST_CALLS = 16_384;
 
-  private static final int LONG_WALK_CALLS = 4096;
-  private static final long LONG_WALK_MILLIS_LEFT = 120_000;
-  private static final long LONG_WALK_WAIT_MILLIS = 1000;
+  /** A walk is large once it has had the calls of so many full visits. */
+  private static final int LARGE_WALK_VISITS = 16;
 
-  /** A long walk with fewer calls in hand is down to its last chains, which nodes may follow. */
-  private static final int THIN_CALLS = 64;
+  private static final long LONG_WALK_WAIT_MILLIS = 1000;
 
   /** A narrow round goes to one in so many of the nodes that are due. */
   private static final int NARROW_SHARE = 5;
@@ -55,6 +54,7 @@ final class VisitQueues {
   private final Sender sender;
   private final WalkSubgoals subgoals;
   private final Pace pace;
+  private final int fullCalls;
   private final Round round;
   private final Int2ObjectMap<Lane> lanes = new Int2ObjectOpenHashMap<>();
 
@@ -81,10 +81,9 @@ final class VisitQueues {
   /**
    * @param narrowUntil until then, a small round goes to only some of the nodes that are due. What
    *     those call joins what waits for the others, so there are more rounds, but fewer frames.
-   * @param mostBytes of a frame's calls
    */
   record Pace(
-      int originNode, boolean isNetworkSlow, long narrowUntil, long deadline, int mostBytes) {}
+      int originNode, boolean isNetworkSlow, long narrowUntil, long deadline, EngineLimits limits) {}
 
   record Out(int node, SentCalls calls) {}
 
@@ -128,6 +127,7 @@ final class VisitQueues {
     this.sender = sender;
     this.subgoals = subgoals;
     this.pace = pace;
+    fullCalls = Math.max(2, pace.limits.batchBytes() / FULL_CALLS_DIVISOR);
     round = new Round(pace.isNetworkSlow);
   }
 
@@ -240,7 +240,7 @@ final class VisitQueues {
   }
 
   private boolean isLong(long now) {
-    return callsAdded > LONG_WALK_CALLS && pace.deadline - now > LONG_WALK_MILLIS_LEFT;
+    return callsAdded > (long) LARGE_WALK_VISITS * fullCalls && pace.deadline - now > pace.limits.longWalkMillis();
   }
 
   private Lane laneOf(int node, CriticalPath path) {
@@ -259,7 +259,7 @@ final class VisitQueues {
       return;
     }
     int forTables = lane.forTables.size() / 2;
-    lane.isFull = forTables >= FULL_CALLS || (lane.due.size() >= FULL_CALLS && hasRoom(lane, now));
+    lane.isFull = forTables >= fullCalls || (lane.due.size() >= fullCalls && hasRoom(lane, now));
     if (lane.isFull) {
       full.add(lane);
     }
@@ -330,7 +330,8 @@ final class VisitQueues {
       callsOut += calls.size();
       outBytes += calls.memoryBytes();
     }
-    boolean isLong = isLong(now) && callsQueued + callsOut >= THIN_CALLS;
+    // With few calls in hand it is down to its last chains, which their nodes had better follow.
+    boolean isLong = isLong(now) && 4 * (callsQueued + callsOut) >= fullCalls;
     sender.visit(lane.node, id, calls, checks, lane.path, isLong);
     return true;
   }
@@ -353,7 +354,7 @@ final class VisitQueues {
   /** The oldest of one of the lane's queues, but for those that are done or taken by now. */
   private SentCalls take(Lane lane, IntArrayFIFOQueue queue, int mostCalls) {
     var calls = new SentCalls(subgoals, Math.min(queue.size(), mostCalls));
-    while (!queue.isEmpty() && calls.hasRoom(pace.mostBytes)) {
+    while (!queue.isEmpty() && calls.hasRoom(pace.limits.batchBytes())) {
       int number = queue.dequeueInt();
       int parts = queue == lane.due ? subgoals.takeForVisit(number) : queue.dequeueInt();
       if (parts != 0) {

@@ -20,8 +20,7 @@ class BatchRelayTest {
   private static final int NODES = 10;
   private static final int ORIGIN = 500;
 
-  private final Beat beat = new Beat();
-  private BatchRelay relay = new BatchRelay(beat, /* isNetworkSlow= */ true);
+  private BatchRelay relay = new BatchRelay(/* isNetworkSlow= */ true);
   private long nextId;
 
   @Test
@@ -52,7 +51,7 @@ class BatchRelayTest {
   void unlessTheyAreManyAndTheDetourIsCheap(int chains, long roundTripMillis, boolean isWide) {
     var policy = new PullPolicy();
     policy.firstReply(roundTripMillis);
-    relay = new BatchRelay(beat, policy.isNetworkSlow());
+    relay = new BatchRelay(policy.isNetworkSlow());
     for (int caller = 1; caller <= chains; caller++) {
       report(caller, 0, 100 + caller);
     }
@@ -72,7 +71,7 @@ class BatchRelayTest {
 
   @Test
   void onAFastNetworkARoundWaitsForAll() {
-    relay = new BatchRelay(beat, /* isNetworkSlow= */ false);
+    relay = new BatchRelay(/* isNetworkSlow= */ false);
     sendRoundTo(32);
     IntStream.range(0, 31).forEach(node -> report(node, 1, 99));
     assertThat(relay.dueAt()).isEqualTo(40);
@@ -98,43 +97,10 @@ class BatchRelayTest {
 
   @Test
   void aLargeRoundIsPatientOnAFastNetwork() {
-    relay = new BatchRelay(beat, /* isNetworkSlow= */ false);
+    relay = new BatchRelay(/* isNetworkSlow= */ false);
     sendRoundTo(NODES);
     IntStream.range(0, NODES / 2).forEach(node -> report(node, 4, 99));
     assertThat(relay.dueAt()).isEqualTo(40);
-  }
-
-  @Test
-  void theRoundsOfALoneQueryNeverWaitForABeat() {
-    for (int round = 0; round < 20; round++) {
-      sendRoundTo(new BatchRelay(beat, true), 150, 40L * round);
-    }
-  }
-
-  @Test
-  void aBusyOriginsRoundsLeaveTogetherAndWithinItsBudget() {
-    List<BatchRelay> waiting = new ArrayList<>();
-    Set<Long> beats = new HashSet<>();
-    for (long now = 0; now < 2000; now++) {
-      waiting.add(new BatchRelay(beat, true));
-      report(waiting.getLast(), 999, now, IntStream.range(0, 200).toArray());
-      for (var each = waiting.iterator(); each.hasNext(); ) {
-        if (!send(each.next(), now).isEmpty()) {
-          each.remove();
-          beats.add(now);
-        }
-      }
-      assertThat(waiting).hasSizeLessThanOrEqualTo(50);
-    }
-
-    assertThat(200 * beats.size()).isBetween(8000, 9400);
-  }
-
-  @Test
-  void aChainsRoundDoesNotWaitForABeat() {
-    IntStream.range(0, 2000).forEach(node -> beat.sent(node, 0));
-
-    sendRoundTo(relay, 2, 1);
   }
 
   @Test
@@ -161,34 +127,10 @@ class BatchRelayTest {
     assertThat(relay.dueAt()).isEqualTo(AT_ONCE);
   }
 
-  @Test
-  void aNarrowRoundLetsItsCallsJoinThoseThatWait() {
-    relay.narrowRoundsUntil(150, ORIGIN);
-    report(99, 0, 1, 2, ORIGIN);
-    assertThat(send(relay, 0)).extracting(each -> each.node).containsExactly(ORIGIN);
-    report(ORIGIN, 0, 2);
-    assertThat(send(relay, 0)).extracting(each -> each.node).containsExactly(1);
-    assertThat(relay.isWide()).isTrue();
-    report(1, 1, 2);
-
-    assertThat(send(relay, 1)).extracting(each -> each.sealedBatches.size()).containsExactly(3);
-    assertThat(relay.memoryBytes()).isZero();
-  }
-
-  @Test
-  void aSilentNodeHoldsUpTheOthersOnlyWhileRoundsAreNarrow() {
-    relay.narrowRoundsUntil(150, ORIGIN);
-    report(99, 140, 1, 2, 3, 4);
-    assertThat(send(relay, 140)).hasSize(1);
-
-    assertThat(relay.dueAt()).isEqualTo(150);
-    assertThat(send(relay, 150)).hasSize(3);
-  }
-
   @ParameterizedTest
   @CsvSource({"true, 5000, true", "true, 3000, false", "false, 5000, false"})
   void largeBundlesDoNotWaitForASlowNetwork(boolean isSlow, int bytes, boolean leaves) {
-    relay = new BatchRelay(beat, isSlow);
+    relay = new BatchRelay(isSlow);
     sendRoundTo(NODES);
     List<Message.SealedBatch> batches =
         IntStream.range(0, NODES)
@@ -196,54 +138,6 @@ class BatchRelayTest {
             .toList();
     relay.receive(0, batches, CriticalPath.START, 1);
     assertThat(send(relay, 1)).hasSize(leaves ? NODES : 0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "1200000, true, 100, 1",
-    "10000, true, 100, 50",
-    "1200000, false, 100, 50",
-    "1200000, true, 2, 50"
-  })
-  void onlyALargeQueryWithMinutesLeftIsPacedAndOnlyAmongBusyNodes(
-      long millisLeft, boolean areNodesBusy, int callsForEach, int leavingAtOnce) {
-    gatherCalls(relay, callsForEach);
-    relay.reviewPacing(millisLeft, areNodesBusy, 0);
-    assertThat(send(relay, 0)).hasSize(leavingAtOnce);
-  }
-
-  @Test
-  void pacedQueriesShareOneRateWhichOutlastsTheLoadAndLoseNoBundle() {
-    var other = new BatchRelay(beat, /* isNetworkSlow= */ true);
-    gatherCalls(relay, 600);
-    gatherCalls(other, 600);
-    long now = 0;
-    int bundles = 0;
-    for (; Math.min(relay.dueAt(), other.dueAt()) < Long.MAX_VALUE; now++) {
-      for (BatchRelay each : List.of(relay, other)) {
-        each.reviewPacing(1_200_000, /* areNodesBusy= */ now == 0, now);
-        bundles += send(each, now).size();
-      }
-    }
-    assertThat(bundles).isEqualTo(100);
-    assertThat(60_000_000 / now).as("calls a second").isBetween(3_000L, 4_000L);
-    assertThat(relay.memoryBytes() + other.memoryBytes()).isZero();
-  }
-
-  @Test
-  void theRestOfAPacedRoundLeavesOnceTheDeadlineIsNear() {
-    gatherCalls(relay, 100);
-    relay.reviewPacing(120_001, /* areNodesBusy= */ true, 0);
-    assertThat(send(relay, 0)).hasSize(1);
-    relay.reviewPacing(119_000, /* areNodesBusy= */ true, 1001);
-    assertThat(send(relay, 1001)).hasSize(49);
-  }
-
-  private static void gatherCalls(BatchRelay to, int forEachNode) {
-    Row subgoal = Row.of(Value.of("a-part-of-a-maker"));
-    for (int call = 0; call < 50 * forEachNode; call++) {
-      to.addCall(call % 50, subgoal, call, CriticalPath.START);
-    }
   }
 
   private static List<BatchRelay.Outgoing> send(BatchRelay from, long now) {

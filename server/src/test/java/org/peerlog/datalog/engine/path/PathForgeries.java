@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine.path;
 
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.engine.wire.Visit;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -65,6 +67,20 @@ public final class PathForgeries {
                         new Tickets().lock(ticket(link, scope), 0, successors, successors.size())))
             .toList();
     return new PathLetter.Replies(0, checks.period(), replies).encode();
+  }
+
+  /** The same for one check of a visit, whose link is said to have that binding. */
+  public static VisitReply.Checked reply(
+      Visit.Check check, long attempt, Link link, Row binding, List<Link> called) {
+    var scope = Tickets.Scope.ofVisits(attempt, check.period());
+    List<Tickets.Successor> successors =
+        called.stream()
+            .limit(TailCalls.MOST)
+            .map(next -> new Tickets.Successor(next.name(), ticket(next, scope)))
+            .toList();
+    var open = new Tickets.OpenLink(successors, binding);
+    byte[] locked = new Tickets().lock(ticket(link, scope), 0, open, successors.size());
+    return new VisitReply.Checked(check, requireNonNull(locked));
   }
 
   private static Ticket ticket(Link link, Tickets.Scope scope) {
