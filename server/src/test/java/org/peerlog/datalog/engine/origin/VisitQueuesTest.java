@@ -47,7 +47,8 @@ class VisitQueuesTest implements VisitQueues.Sender {
   VisitQueuesTest() {
     var directory =
         new Directory(
-            IntStream.range(0, NODES).mapToObj(id -> new NodeAddress(id, "n" + id, "", 0)).toList(),
+            1,
+            IntStream.range(0, NODES).mapToObj(id -> new NodeAddress(id, "n" + id, "", 0, "")).toList(),
             IntStream.range(0, NODES)
                 .mapToObj(id -> new Peer(id, Value.of("p" + id), id, (id + 1) % NODES))
                 .toList());
