@@ -27,8 +27,11 @@ import org.peerlog.datalog.engine.schedule.TimerQueue;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.EndedQueries;
 import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;
@@ -235,6 +238,13 @@ public final class Engine {
     mappings.mapper.receive(context.node(), steps);
   }
 
+  /** Takes that origin's word, which may have come to another of this node's engines. */
+  public void queriesEnded(int origin, long[] queries) {
+    for (long query : queries) {
+      sites.queryEnded(origin, query);
+    }
+  }
+
   /** How long a new query would wait here, unless the queue is only a burst. */
   public int backlogMillis() {
     return scheduler.backlogMillis();
@@ -268,7 +278,15 @@ public final class Engine {
           sites.receive(node, work);
         }
       }
-      case Message.TableCalls visit -> sites.receive(node, visit);
+      case Message.TableCalls calls -> sites.receive(node, calls);
+      case Visit visit -> {
+        if (visit.ended().length > 0) {
+          queriesEnded(node, host.passOnEnded(node, visit.ended(), /* canWait= */ true));
+        }
+        sites.receive(node, visit);
+      }
+      case EndedQueries ended ->
+          queriesEnded(node, host.passOnEnded(node, ended.queries(), /* canWait= */ false));
       case Message.OfVisit _ -> {}
       case Message.Bundle bundle -> {
         if (node == context.node() || !isCoordinatedHere(bundle)) {
@@ -439,7 +457,10 @@ public final class Engine {
         return 0;
       }
       byte[] frame =
-          codec.encode(message, message instanceof Message.Report && isOnAnotherHost(node));
+          codec.encode(
+              message,
+              (message instanceof Message.Report || message instanceof VisitReply)
+                  && isOnAnotherHost(node));
       piggybackBuffer.send(node, frame);
       return frame.length;
     }

@@ -37,6 +37,16 @@ public interface EngineHost extends WorkerClocks {
   /** For the others: has that engine {@link Engine#learn} what a query here has asked for. */
   default void passToLearner(Message.Mapping steps) {}
 
+  /**
+   * Passes each of these to {@link Engine#queriesEnded} of the engine that gets its frames, but for
+   * this engine's own, which it returns.
+   *
+   * @param canWait whether the others may hear of it at their next turn
+   */
+  default long[] passOnEnded(int origin, long[] queries, boolean canWait) {
+    return queries;
+  }
+
   /** {@link Engine#hasWork} has become true without an event. Any thread may call. */
   default void wake() {}
 

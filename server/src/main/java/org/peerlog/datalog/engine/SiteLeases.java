@@ -9,7 +9,8 @@ import org.peerlog.datalog.engine.wire.MessageSink;
 
 /**
  * Looks at an engine's sites every few seconds. Each logs what it has given, and in time asks its
- * origin to renew its lease.
+ * origin to renew its lease. An attempt that has had only visits needs none, and is dropped once
+ * idle.
  */
 final class SiteLeases {
   /** While there are sites, all are looked at this often. */
@@ -33,6 +34,7 @@ final class SiteLeases {
   private final MessageSink sink;
   private final TimerQueue.Timer ticker;
   private final Consumer<SiteSlot> whenExpired;
+  private final Consumer<SiteSlot> whenUnused;
   private long tickAt = TimerQueue.NEVER;
 
   /**
@@ -43,7 +45,9 @@ final class SiteLeases {
       EngineHost host,
       MessageSink sink,
       TimerQueue timers,
-      Consumer<SiteSlot> whenExpired) {
+      Consumer<SiteSlot> whenExpired,
+      Consumer<SiteSlot> whenUnused) {
+    this.whenUnused = whenUnused;
     this.slots = slots;
     this.host = host;
     this.sink = sink;
@@ -69,12 +73,15 @@ final class SiteLeases {
     }
     long next = Math.max(tickAt + TICK_MILLIS, now + TICK_SLACK_MILLIS);
     for (SiteSlot slot : List.copyOf(slots)) {
-      if (slot.site != null) {
-        if (now - slot.createdAt >= UNLOGGED_MILLIS) {
-          slot.site.disclose();
-        }
-        tend(slot, now);
+      if (now - slot.createdAt >= UNLOGGED_MILLIS) {
+        slot.disclose();
       }
+      if (slot.site != null) {
+        tend(slot, now);
+      } else if (slot.isIdle && !slot.wasVisited) {
+        whenUnused.accept(slot);
+      }
+      slot.wasVisited = false;
     }
     planTick(slots.stream().anyMatch(slot -> slot.fault == null) ? next : TimerQueue.NEVER);
   }

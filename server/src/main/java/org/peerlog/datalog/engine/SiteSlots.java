@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -19,12 +20,14 @@ import org.peerlog.datalog.engine.site.FirstVersions;
 import org.peerlog.datalog.engine.site.Site;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.site.SiteOpening;
+import org.peerlog.datalog.engine.site.VisitServer;
 import org.peerlog.datalog.engine.table.Tags;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.store.Pin;
@@ -49,11 +52,10 @@ final class SiteSlots {
   /** No client can ask for a later deadline. */
   static final long LONGEST_MILLIS = 24 * 3_600_000;
 
-  /** Terms are kept both as they came and decoded. */
-  private static final long TERMS_EXPANSION = 16;
+  /** What an idle site takes, besides its slot and its terms. */
+  private static final long SITE_BYTES = 3072;
 
-  /** What an idle site takes, besides its terms. */
-  private static final long SITE_BYTES = 4096;
+  private static final long SLOT_BYTES = 1024;
 
   private static final long CONFIRMATION_BYTES = 256;
 
@@ -83,6 +85,11 @@ final class SiteSlots {
   /** The slots whose sites have given up, oldest first. */
   private final SequencedSet<SiteSlot> failed = new LinkedHashSet<>();
 
+  /** By {@link #keyOf} their queries, the last that each has visited. */
+  private final Long2ObjectMap<SiteSlot> visited = new Long2ObjectOpenHashMap<>();
+
+  private int idleSlots;
+
   private final FinishedAttempts finished = new FinishedAttempts(MOST_TOMBSTONES);
 
   /** Tells a node that an attempt which was coordinated here is over. */
@@ -103,7 +110,11 @@ final class SiteSlots {
     this.finisher = finisher;
     this.keptVersions =
         new KeptVersions(
-            context.snapshots(), accounts, timers, host::nowMillis, this::remindOrigin);
+            context.snapshots(),
+            accounts,
+            timers,
+            host::nowMillis,
+            (node, query, attempt) -> sink.send(node, new Message.LeaseDue(query, attempt, 0)));
     this.replicaReads = new ReplicaReads(context.snapshots(), host, timers);
     this.context = context;
     this.host = host;
@@ -116,7 +127,8 @@ final class SiteSlots {
             host,
             sink,
             timers,
-            slot -> giveUp(slot, new FaultCause.LinkLost(slot.originNode)));
+            slot -> giveUp(slot, new FaultCause.LinkLost(slot.originNode)),
+            this::remove);
     this.scheduler = scheduler;
     this.workspace = new Workspace(context.expansions());
     this.tags = new Tags(host.randomLong(), host.randomLong());
@@ -131,14 +143,16 @@ final class SiteSlots {
   }
 
   /**
-   * That origin's word that a query is over may have been lost. It repeats that to any node which
-   * speaks of an attempt that has ended.
+   * A reply to that origin may have been lost, or its word that a query is over. It repeats that to
+   * any node which speaks of an attempt that has ended.
    */
   void restored(int node) {
     failed.stream().filter(slot -> slot.originNode == node).forEach(this::reportFault);
     keptVersions
         .lastAttemptsByQuery(node)
-        .forEach((query, attempt) -> remindOrigin(node, query, attempt));
+        .forEach(
+            (query, attempt) ->
+                sink.send(node, new Message.Fault(query, attempt, new FaultCause.LinkLost(node))));
   }
 
   @Nullable SiteSlot find(Message message) {
@@ -150,7 +164,71 @@ final class SiteSlots {
     return find(message) instanceof SiteSlot slot && slot.originNode == origin ? slot : null;
   }
 
-  /** Null if that attempt is over, or can't have a site here, which the origin will hear of. */
+  /** As {@link #findOrOpen}, and with a site if the sender may open one. */
+  @Nullable SiteSlot findOrOpenSite(int sender, Message.Opening message) {
+    SiteSlot slot = findOrOpen(sender, message);
+    if (slot != null && (sender == slot.originNode || message instanceof Message.Work)) {
+      openSite(slot);
+    }
+    return slot;
+  }
+
+  /** Does nothing if the slot has one, or a fault. */
+  void openSite(SiteSlot slot) {
+    if (slot.site == null && slot.opening instanceof SiteOpening opening) {
+      try {
+        requireNonNull(slot.memory).reserve(SITE_BYTES);
+        slot.site = new Site(opening, tags, host.randomLong());
+        noteIfIdle(slot);
+      } catch (MemoryLimitException e) {
+        giveUp(slot, causeOf(e, slot.asker.member()));
+      }
+    }
+  }
+
+  /** Queues a visit from the slot's origin, or else repeats its fault. */
+  void visit(SiteSlot slot, Visit visit) {
+    if (!(slot.opening instanceof SiteOpening opening)) {
+      reportFault(slot);
+      return;
+    }
+    if (visited.put(keyOf(slot.query), slot) instanceof SiteSlot earlier
+        && earlier.originNode == slot.originNode
+        && earlier.fault != null) {
+      remove(earlier);
+    }
+    try {
+      if (slot.visits == null) {
+        slot.visits = new VisitServer(opening, host::randomLong, host::busyPercent);
+      }
+      slot.visits.receive(visit);
+    } catch (MemoryLimitException e) {
+      giveUp(slot, causeOf(e, slot.largestPeer()));
+      return;
+    }
+    slot.wasVisited = true;
+    noteIfIdle(slot);
+    if (slot.hasWork()) {
+      if (visit.isLong()) {
+        slot.turns.giveWay();
+      }
+      slot.turns.extendPath(visit.criticalPath());
+      slot.turns.ready();
+    }
+  }
+
+  void noteIfIdle(SiteSlot slot) {
+    boolean isIdle = slot.site == null && slot.visits != null && !slot.visits.hasWork();
+    idleSlots += (isIdle ? 1 : 0) - (slot.isIdle ? 1 : 0);
+    slot.isIdle = isIdle;
+  }
+
+  /** But for those that only remember their last visit. */
+  int size() {
+    return slots.size() - idleSlots;
+  }
+
+  /** Null if that attempt is over, or can't have a place here, which the origin will hear of. */
   @Nullable SiteSlot findOrOpen(int sender, Message.Opening message) {
     if (slots.containsKey(keyOf(message.attempt())) || message.terms().length == 0) {
       return find(message);
@@ -213,15 +291,15 @@ final class SiteSlots {
       if (slot.memory.shouldHoldBack()) {
         throw MemoryLimitException.nodeIsFull();
       }
-      slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
+      slot.memory.reserve(SLOT_BYTES + SiteOpening.DECODED_EXPANSION * first.terms().length);
       slot.kept = keptVersions.join(slot.query, slot.originNode, sender);
       if (sender != context.node()) {
         slot.kept.sender = sender;
       }
-      var opening = new SiteOpening(first, terms, slot.kept.versions);
-      slot.memory.reserve(opening.versions().memoryBytes());
-      slot.site = new Site(context, workspace, tags, opening, slot.memory, host.randomLong());
-      confirmReplicas(slot, opening.versions(), terms);
+      FirstVersions versions = slot.kept.versions;
+      slot.memory.reserve(versions.memoryBytes());
+      slot.opening = new SiteOpening(context, first, terms, versions, workspace, slot.memory);
+      confirmReplicas(slot, versions, terms);
     } catch (MemoryLimitException e) {
       giveUp(slot, causeOf(e, origin.id()));
     }
@@ -230,8 +308,7 @@ final class SiteSlots {
 
   void finish(int sender, Message.Finish finish) {
     if (!finish.mayRetry()) {
-      keptVersions.queryEnded(finish.query(), sender);
-      replicaReads.queryEnded(finish.query(), sender);
+      queryEnded(sender, finish.query());
     }
     if (find(sender, finish) instanceof SiteSlot slot) {
       remove(slot);
@@ -239,7 +316,18 @@ final class SiteSlots {
     finished.add(keyOf(finish.attempt()), sender, host.nowMillis());
   }
 
+  /** It counts only if the sender is the query's origin. */
+  void queryEnded(int sender, long query) {
+    keptVersions.queryEnded(query, sender);
+    replicaReads.queryEnded(query, sender);
+    if (visited.get(keyOf(query)) instanceof SiteSlot slot && slot.originNode == sender) {
+      remove(slot);
+      finished.add(keyOf(slot.attempt), sender, host.nowMillis());
+    }
+  }
+
   private void remove(SiteSlot slot) {
+    visited.remove(keyOf(slot.query), slot);
     slots.remove(keyOf(slot.attempt));
     failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
@@ -253,8 +341,10 @@ final class SiteSlots {
   }
 
   void outOfMemory(SiteSlot slot, MemoryLimitException loss) {
-    if (slot.site != null) {
-      giveUp(slot, causeOf(loss, slot.site.largestPeer()));
+    if (slot.isIdle) {
+      remove(slot);
+    } else if (slot.opening != null) {
+      giveUp(slot, causeOf(loss, slot.largestPeer()));
     }
   }
 
@@ -310,7 +400,7 @@ final class SiteSlots {
             confirmed.forEach(versions::noteConfirmed);
             versions.noteConfirming(List.of());
             slot.awaitsReplicas = false;
-            if (slot.site != null && slot.site.hasWork()) {
+            if (slot.hasWork()) {
               slot.turns.ready();
             }
           });
@@ -328,6 +418,7 @@ final class SiteSlots {
       finisher.finishAt(node, slot.query, slot.attempt);
     }
     slot.closeSite();
+    noteIfIdle(slot);
     if (slot.kept != null) {
       keptVersions.leave(
           slot.kept, slot.attempt, slot.asker, slot.deadline + GRACE_MILLIS, host.nowMillis());
@@ -352,9 +443,5 @@ final class SiteSlots {
     if (!others.isEmpty()) {
       sink.send(slot.originNode, new Message.NotServing(slot.query, slot.attempt, others));
     }
-  }
-
-  private void remindOrigin(int node, long query, long attempt) {
-    sink.send(node, new Message.Fault(query, attempt, new FaultCause.LinkLost(node)));
   }
 }

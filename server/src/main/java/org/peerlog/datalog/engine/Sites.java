@@ -14,12 +14,15 @@ import org.peerlog.datalog.engine.schedule.Scheduler;
 import org.peerlog.datalog.engine.schedule.TimerQueue;
 import org.peerlog.datalog.engine.site.Site;
 import org.peerlog.datalog.engine.site.SiteContext;
+import org.peerlog.datalog.engine.site.SlicedWork;
+import org.peerlog.datalog.engine.site.VisitServer;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;
+import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryLimitException;
@@ -67,16 +70,26 @@ final class Sites {
 
   /** Opens the origin's own site, which evaluates the query's text. */
   void ask(Message.Work first, Question question, @Nullable Consumer<WalkStart> walks) {
-    if (slots.open(context.node(), first) instanceof SiteSlot slot && slot.site != null) {
+    if (slots.findOrOpenSite(context.node(), first) instanceof SiteSlot slot && slot.site != null) {
       slot.site.ask(question, walks);
       receive(context.node(), first);
     }
   }
 
+  void receive(int origin, Visit visit) {
+    if (slots.findOrOpen(origin, visit) instanceof SiteSlot slot && slot.originNode == origin) {
+      slots.visit(slot, visit);
+    }
+  }
+
+  void queryEnded(int origin, long query) {
+    slots.queryEnded(origin, query);
+  }
+
   void receive(int sender, Message.Ledgered message) {
     SiteSlot slot =
         message instanceof Message.Work work
-            ? slots.findOrOpen(sender, work)
+            ? slots.findOrOpenSite(sender, work)
             : slots.find(sender, message);
     if (slot != null && slot.site != null) {
       deliver(slot, sender, message);
@@ -85,19 +98,19 @@ final class Sites {
     }
   }
 
-  void receive(int origin, Message.TableCalls visit) {
-    if (slots.findOrOpen(origin, visit) instanceof SiteSlot slot && slot.originNode == origin) {
+  void receive(int origin, Message.TableCalls calls) {
+    if (slots.findOrOpenSite(origin, calls) instanceof SiteSlot slot && slot.originNode == origin) {
       slots.reportFault(slot);
-      if (slot.site != null && visit.isWide()) {
+      if (slot.site != null && calls.isWide()) {
         slot.site.joinWideRound();
       }
-      deliver(slot, origin, visit);
+      deliver(slot, origin, calls);
     }
   }
 
   /** Each sealed batch is taken as if its sender had sent it here. */
   void receive(int origin, Message.Bundle bundle) {
-    SiteSlot slot = slots.findOrOpen(origin, bundle);
+    SiteSlot slot = slots.findOrOpenSite(origin, bundle);
     if (slot == null || slot.originNode != origin) {
       return;
     }
@@ -134,10 +147,10 @@ final class Sites {
   }
 
   void receive(int origin, Message.VersionPins pins) {
-    if (slots.findOrOpen(origin, pins) instanceof SiteSlot slot
+    if (slots.findOrOpenSite(origin, pins) instanceof SiteSlot slot
         && slot.originNode == origin
-        && slot.site != null) {
-      slot.site.pin(pins.versions());
+        && slot.opening != null) {
+      slot.opening.pin(pins.versions());
       if (!slot.turns.hasHadWork() && slot.reminder == null) {
         slot.reminder = timers.newTimer(() -> remindIfUnused(slot));
         slot.reminder.runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
@@ -205,6 +218,8 @@ final class Sites {
             reportSilence(slot, node);
           }
         }
+      }
+      if (slot.opening != null) {
         slot.turns.warnIfStarved();
       }
       slots.reportFault(slot);
@@ -244,13 +259,14 @@ final class Sites {
   }
 
   /** Gives one site one slice. */
-  private void work(SiteSlot slot, Site site, CriticalPath criticalPath) {
+  private void work(SiteSlot slot, SlicedWork site, CriticalPath criticalPath) {
     long now = host.nowMillis();
     try {
       Fuel.runPaidBy(
           new SliceFuel(requireNonNull(slot.memory), site::spendFuel, site::currentPeer),
           () -> site.work(sink, criticalPath, Math.max(0, slot.deadline - now)));
-      if (site.awaitsOrigin() && !slot.hasAsked) {
+      slots.noteIfIdle(slot);
+      if (slot.site != null && slot.site.awaitsOrigin() && !slot.hasAsked) {
         slots.leases.ask(slot);
       }
     } catch (FaultException e) {
@@ -305,15 +321,11 @@ final class Sites {
 
   /** Logs all that the open sites have given so far. */
   void disclose() {
-    for (SiteSlot slot : slots.all()) {
-      if (slot.site != null) {
-        slot.site.disclose();
-      }
-    }
+    slots.all().forEach(SiteSlot::disclose);
   }
 
   int size() {
-    return slots.all().size();
+    return slots.size();
   }
 
   /** Runs it if the copy here could answer, which one of two replicas must first find out. */
@@ -332,8 +344,8 @@ final class Sites {
         slot.site.receive(sender, message);
         if (message instanceof Message.Work work) {
           slot.turns.extendPath(work.criticalPath());
-        } else if (message instanceof Message.TableCalls visit) {
-          slot.turns.extendPath(visit.criticalPath());
+        } else if (message instanceof Message.TableCalls calls) {
+          slot.turns.extendPath(calls.criticalPath());
         }
         slot.turns.ready();
         if (!slot.hasAsked
@@ -384,25 +396,29 @@ final class Sites {
 
     @Override
     public boolean hasWork() {
-      return !slot.awaitsReplicas && site().hasWork();
+      return !slot.awaitsReplicas && slot.hasWork();
     }
 
     @Override
     public void runSlice(CriticalPath criticalPath) {
-      if (!slot.awaitsReplicas) {
-        work(slot, site(), criticalPath);
+      if (!slot.awaitsReplicas && slot.takeTurn() instanceof SlicedWork next) {
+        work(slot, next, criticalPath);
       }
     }
 
     @Override
     public long unreadBytes() {
-      return site().unreadBytes();
+      return slot.site == null ? 0 : slot.site.unreadBytes();
     }
 
     @Override
     public boolean hasCongestedALink() {
-      return site().bytesSent() > FEW_BYTES
-          && site().usedLinks().intStream().anyMatch(host.links()::isCongested);
+      return (slot.site instanceof Site site
+              && site.bytesSent() > FEW_BYTES
+              && site.usedLinks().intStream().anyMatch(host.links()::isCongested))
+          || (slot.visits instanceof VisitServer visits
+              && visits.bytesSent() > FEW_BYTES
+              && host.links().isCongested(slot.originNode));
     }
 
     @Override
@@ -413,10 +429,6 @@ final class Sites {
     @Override
     public void warnOrigin() {
       sink.send(slot.originNode, new Message.Overloaded(slot.query, slot.attempt));
-    }
-
-    private Site site() {
-      return requireNonNull(slot.site);
     }
   }
 }

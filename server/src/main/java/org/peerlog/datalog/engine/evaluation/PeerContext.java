@@ -151,6 +151,11 @@ public final class PeerContext {
     return count;
   }
 
+  /** The next report is to give the version's epoch, as the first did. */
+  public void repeatEpoch() {
+    unreportedEpoch = snapshot.epoch();
+  }
+
   /** The work since the last report. */
   public Message.PeerWork takeWork() {
     var work =

@@ -99,6 +99,14 @@ public final class RecordFinder {
     return null;
   }
 
+  /** From the cache if it is there, without a prefetch. */
+  public SubgoalRecord find(int wanted, Row binding, Row told) {
+    long hash = hash(wanted, binding);
+    return remembered(wanted, binding, hash, told) instanceof SubgoalRecord known
+        ? known
+        : make(wanted, binding, hash, told);
+  }
+
   /** Works a record out, and remembers it. */
   public SubgoalRecord make(int wanted, Row binding, long hash, Row told) {
     workspace.cache.misses.increment();

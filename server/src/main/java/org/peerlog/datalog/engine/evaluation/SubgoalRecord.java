@@ -2,6 +2,7 @@ package org.peerlog.datalog.engine.evaluation;
 
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 
 /**
@@ -22,16 +23,18 @@ public final class SubgoalRecord {
   private final Row calls = new Row();
   private final Row binding = new Row();
   private final ByteReader in = new ByteReader(calls.bytes());
+  private int from;
   private int contents;
   private int answerCount;
   private int callee;
   private int fuel;
 
-  SubgoalRecord read(ByteReader from, byte[] bytes, int fuelSpent) {
-    contents = from.getByte();
-    answerCount = from.getInt();
-    from.getRow(second);
-    in.wrap(calls.wrap(bytes, from.position(), from.position() + from.remaining()));
+  SubgoalRecord read(ByteReader body, byte[] bytes, int fuelSpent) {
+    contents = body.getByte();
+    answerCount = body.getInt();
+    from = body.position();
+    body.getRow(second);
+    in.wrap(calls.wrap(bytes, body.position(), body.position() + body.remaining()));
     fuel = fuelSpent + 1 + (second.length() + calls.length()) / 32;
     return this;
   }
@@ -49,6 +52,34 @@ public final class SubgoalRecord {
     callee = in.getInt();
     in.getRow(binding);
     return true;
+  }
+
+  /** Moves to before the first call. */
+  public void rewind() {
+    in.wrap(calls);
+  }
+
+  /** Where the calls end, in the array that their bindings are views of. */
+  public int callsEnd() {
+    return calls.to();
+  }
+
+  /** At least as many bytes as it takes on the wire. */
+  public int length() {
+    return calls.to() - from;
+  }
+
+  /**
+   * Writes it as the record of a {@link RecordEntry}. A needed call is private, and is left out.
+   */
+  public void writeTo(ByteWriter out, boolean withCalls) {
+    int to = withCalls ? calls.to() : calls.from();
+    if (answers() != null) {
+      out.putVarint(to - from).putRaw(calls.bytes(), from, to - from);
+    } else {
+      int length = to - calls.from();
+      out.putVarint(1 + length).putRow(Row.EMPTY).putRaw(calls.bytes(), calls.from(), length);
+    }
   }
 
   public int callee() {

@@ -45,6 +45,11 @@ public final class Workspace {
     this.cache = cache;
   }
 
+  /** For hashing, and secret. */
+  public long seed() {
+    return cache.seed();
+  }
+
   /**
    * Notes that a subgoal will be expanded soon.
    *

@@ -13,16 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
-import org.peerlog.datalog.directory.Directory;
-import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.wire.Batch;
 import org.peerlog.datalog.engine.wire.BatchWriter;
 import org.peerlog.datalog.engine.wire.CallHeader;
 import org.peerlog.datalog.engine.wire.Inquiry;
 import org.peerlog.datalog.engine.wire.Message;
-import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.transport.Lane;
 import org.peerlog.datalog.value.Row;
@@ -69,7 +65,6 @@ public final class Outbox {
 
   private final List<WalkReply> unsentWalks = new ArrayList<>(1);
   private long walkBytes;
-  private boolean mustPull;
   private List<Row> rows = new ArrayList<>();
   private int deepestFailure = -1;
   private int deepestUnsent;
@@ -151,36 +146,6 @@ public final class Outbox {
         });
   }
 
-  /** The open calls of the next report go by way of the origin, however few they are. */
-  public void pullOpenCalls() {
-    mustPull = true;
-  }
-
-  /**
-   * Puts the open calls into batches for their callees, unless those are on too many nodes.
-   *
-   * @param directPeers get theirs in any case
-   */
-  void sendOpenCallsDirectly(int mostNodes, IntSet directPeers, Route route, Directory directory) {
-    if (unsentWalks.isEmpty() || (mostNodes == 0 && directPeers.isEmpty())) {
-      return;
-    }
-    IntUnaryOperator nodeOf =
-        id -> directory.peer(id) instanceof Peer peer ? route.nodeOf(peer) : Route.NOWHERE;
-    IntSet nodes = new IntOpenHashSet(4);
-    unsentWalks.forEach(reply -> reply.addCalledNodes(nodes, nodeOf, mostNodes));
-    boolean areFew = !mustPull && nodes.size() <= mostNodes;
-    if (areFew || !directPeers.isEmpty()) {
-      WalkReply.Destinations destinations =
-          peer -> {
-            int node = nodeOf.applyAsInt(peer);
-            boolean isDirect = (areFew && node != route.originNode()) || directPeers.contains(peer);
-            return isDirect && node != Route.NOWHERE ? batchFor(node, peer, 0) : null;
-          };
-      unsentWalks.forEach(reply -> reply.sendDirectly(destinations, directory));
-    }
-  }
-
   /** Whether one step has made so many open calls that a report has no room for more. */
   public boolean isWalkOverfull() {
     return walkBytes > SPLIT_BYTES / 4;
@@ -203,7 +168,6 @@ public final class Outbox {
     }
     unsentWalks.clear();
     walkBytes = 0;
-    mustPull = false;
     return visited;
   }
 

@@ -7,13 +7,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;
-import org.peerlog.datalog.engine.wire.Pulling;
-import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.transport.Lane;
@@ -30,12 +27,6 @@ public final class Reporter {
   /** A step of a chain sends no more batches than this, and would only lose time at the origin. */
   private static final int CHAIN_BATCHES = 2;
 
-  /**
-   * Among many nodes, a site that is woken more often is where calls merge. Direct calls from there
-   * would cost the origin more time in reports than they save it in hops.
-   */
-  private static final int DIRECT_REPORTS = 2;
-
   private final long query;
   private final long attempt;
   private final byte[] terms;
@@ -44,7 +35,6 @@ public final class Reporter {
   private final long siteId;
   private final EngineLimits limits;
   private final boolean mayRelay;
-  private final Pulling pulling;
   private final Waits waits = new Waits();
   private final LongArrayList consumed = new LongArrayList();
   private final IntSet usedLinks = new IntLinkedOpenHashSet(4);
@@ -56,7 +46,12 @@ public final class Reporter {
   private long messagesSent;
   private long bytesSent;
   private boolean isInWideRound;
-  private boolean isDirect;
+
+  /**
+   * @param terms encoded
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Attempt(long query, long id, byte[] terms, int originNode) {}
 
   /**
    * The state of the site's evaluation at the time of a report.
@@ -79,21 +74,12 @@ public final class Reporter {
    * @param mayRelay whether small batches may travel by way of the origin. Among a few nodes they
    *     are full already, and the detour would only add to the wait.
    */
-  public Reporter(
-      Message.Opening first,
-      int node,
-      int originNode,
-      long siteId,
-      EngineLimits limits,
-      boolean mayRelay,
-      Pulling pulling) {
-    this.pulling = pulling;
-    this.isDirect = pulling.isDirect();
-    this.query = first.query();
-    this.attempt = first.attempt();
-    this.terms = first.terms();
+  public Reporter(Attempt attempt, int node, long siteId, EngineLimits limits, boolean mayRelay) {
+    this.query = attempt.query;
+    this.attempt = attempt.id;
+    this.terms = attempt.terms;
     this.node = node;
-    this.originNode = originNode;
+    this.originNode = attempt.originNode;
     this.siteId = siteId;
     this.limits = limits;
     this.mayRelay = mayRelay;
@@ -126,24 +112,6 @@ public final class Reporter {
     isInWideRound = true;
   }
 
-  /**
-   * Chooses whether the open calls of the next report are pulled or go directly. Call it before
-   * {@link #send}. A visit from the origin's own node is as direct as a batch would be.
-   */
-  public void routeOpenCalls(Outbox outbox, Route route, Directory directory) {
-    isDirect &= reports < DIRECT_REPORTS || directory.nodes().size() <= Pulling.FEW_NODES;
-    int mostNodes = node == originNode ? 0 : mostDirectNodes();
-    outbox.sendOpenCallsDirectly(mostNodes, pulling.directPeers(), route, directory);
-  }
-
-  /** What is for more nodes than this goes by way of the origin, open or sealed. */
-  private int mostDirectNodes() {
-    if (isDirect) {
-      return Integer.MAX_VALUE;
-    }
-    return isInWideRound ? 0 : CHAIN_BATCHES;
-  }
-
   public void send(Outbox outbox, Inquiries inquiries, Progress progress, MessageSink sink) {
     Outbox.Contents contents = outbox.take();
     int toOthers = 0;
@@ -153,7 +121,7 @@ public final class Reporter {
         throw MemoryLimitException.tooLarge();
       }
     }
-    boolean relays = mayRelay && toOthers > mostDirectNodes();
+    boolean relays = mayRelay && toOthers > (isInWideRound ? 0 : CHAIN_BATCHES);
     int relayBytesLeft = relays ? limits.batchBytes() : 0;
     isInWideRound = false;
 
@@ -216,14 +184,8 @@ public final class Reporter {
             forOrigin,
             relayed,
             progress.paths,
-            node == originNode ? copies(contents.visited()) : contents.visited(),
+            contents.visited(),
             contents.rows()));
-  }
-
-  /** A report to another node is encoded at once, but one to this node waits as it is. */
-  private static List<Message.Visited> copies(List<Message.Visited> replies) {
-    replies.replaceAll(Message.Visited::copy);
-    return replies;
   }
 
   private int[] waitingLevels(int sequence, Inquiries inquiries) {

@@ -19,7 +19,6 @@ import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.ByteWriter;
-import org.peerlog.datalog.value.Row;
 
 /**
  * The part of a site whose peers have links: it gives hints, replies to checks, and takes starts.
@@ -41,6 +40,9 @@ final class LinkHost {
   private final Map<Proof, SitePaths.Started> startable = new HashMap<>();
   private final Map<Tickets.Scope, List<PathLetter.Reply>> unsent = new LinkedHashMap<>();
 
+  /** Of all its replies so far. */
+  long lockedBytes;
+
   private record Arrival(Search search, SubgoalId link) {}
 
   private record Proof(SubgoalId link, int node, long proof) {}
@@ -60,8 +62,8 @@ final class LinkHost {
   }
 
   /** A call or a start has come. Returns false if one had come for the same search. */
-  boolean arrives(CallHeader header, long tag, SubgoalId link) {
-    if (!arrivals.add(new Arrival(Search.of(header, tag), link))) {
+  boolean arrives(Search search, SubgoalId link) {
+    if (!arrivals.add(new Arrival(search, link))) {
       return false;
     }
     memory.reserve(3L * Message.ENTRY_BYTES);
@@ -72,10 +74,10 @@ final class LinkHost {
   }
 
   /** The period, the link's ticket, and its path. */
-  Row hintFor(Link link, Tickets.Scope scope) {
+  byte[] hintFor(Link link, Tickets.Scope scope) {
     var out = new ByteWriter(Ticket.BYTES + Long.BYTES + link.path().length());
     hints.tickets().issue(link.key(), scope).ofCall().writeTo(out.putVarint(scope.period()));
-    return out.putRaw(link.path()).asRow();
+    return out.putRaw(link.path()).toArray();
   }
 
   /** Returns the fuel that it took. */
@@ -85,8 +87,14 @@ final class LinkHost {
       return 0;
     }
     List<Tickets.Successor> called = new ArrayList<>(1);
+    boolean isOfVisit = check.scope().isOfVisits();
+    int successors = 0;
     for (Call call : calls.leaving()) {
       if (link.successors().get(call) instanceof LinkKey key) {
+        successors++;
+        if (isOfVisit && !(calls.isAnswerToo(call) && call.goal().equals(link.subgoal().goal()))) {
+          continue;
+        }
         Tickets.Pair pair = hints.tickets().issue(key, check.scope());
         called.add(
             new Tickets.Successor(
@@ -95,20 +103,36 @@ final class LinkHost {
       }
     }
     Tickets.Pair own = hints.tickets().issue(link.key(), check.scope());
-    byte[] locked = hints.tickets().lock(own.ofCall(), nonce, called, link.successors().size());
+    int room = link.successors().size();
+    byte[] locked =
+        isOfVisit
+            ? hints
+                .tickets()
+                .lock(
+                    own.ofCall(),
+                    nonce,
+                    new Tickets.OpenLink(called, link.subgoal().binding()),
+                    room)
+            : hints.tickets().lock(own.ofCall(), nonce, called, room);
+    if (locked == null) {
+      return calls.fuel();
+    }
     memory.reserve(8L * Message.ENTRY_BYTES + locked.length);
+    lockedBytes += locked.length;
     unsent
         .computeIfAbsent(check.scope(), _ -> new ArrayList<>())
         .add(new PathLetter.Reply(link.name(), locked));
-    allowStart(check, own.ofCall(), new SitePaths.Started(link.subgoal(), false));
-    allowStart(check, own.ofAnswerAndCall(), new SitePaths.Started(link.subgoal(), true));
+    if (!isOfVisit) {
+      allowStart(check, own.ofCall(), new SitePaths.Started(link.subgoal(), false));
+      allowStart(check, own.ofAnswerAndCall(), new SitePaths.Started(link.subgoal(), true));
+    }
 
     Use use = uses.computeIfAbsent(link.name(), _ -> new Use());
     use.checked = link.subgoal();
     checkedCalls.add(link.subgoal());
     use.needsMapping =
-        link.hasChanged(called.size(), calls.leaving().size())
-            || link.isDue(HashCommon.mix(nonce ^ link.key().id()), called.size());
+        link.hasChanged(successors, calls.leaving().size())
+            || link.isDue(HashCommon.mix(nonce ^ link.key().id()), successors);
     mapIfNeeded(use);
     hints.counter(Hints.Event.CHECKS).increment();
     return REPLY_FUEL + calls.fuel();
@@ -118,14 +142,14 @@ final class LinkHost {
     if (startable.get(new Proof(link, header.address().node(), proof))
             instanceof SitePaths.Started started
         && started.call().goal().answerWidth() == header.goal().answerWidth()
-        && arrives(header, tag, link)) {
+        && arrives(Search.of(header, tag), link)) {
       hints.counter(Hints.Event.STARTS).increment();
       return started;
     }
     return null;
   }
 
-  void takeReplies(long nonce, ObjIntConsumer<PathLetter> send) {
+  void takeReplies(long nonce, ObjIntConsumer<PathLetter.Replies> send) {
     unsent.forEach(
         (scope, replies) ->
             send.accept(new PathLetter.Replies(nonce, scope.period(), replies), scope.node()));

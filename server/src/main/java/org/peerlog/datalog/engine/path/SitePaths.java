@@ -21,7 +21,10 @@ import org.peerlog.datalog.engine.wire.ReturnAddress;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.transport.Seals;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
@@ -32,6 +35,9 @@ import org.peerlog.datalog.value.Row;
  * when they are needed.
  */
 public final class SitePaths {
+  /** What a check or a reply costs before any rule is run. */
+  public static final int STEP_FUEL = 4;
+
   /**
    * A deep query asks for mappings at one hop in so many, since one mapping covers a chain. It is
    * odd, since a pulled call takes two.
@@ -125,14 +131,41 @@ public final class SitePaths {
    * outlast the rules and the settings under which they were learnt, so this asks those again.
    */
   public @Nullable Row hintFor(CallHeader header, long tag, PeerContext callee, Row binding) {
-    return hints.settings().includes(callee.peer()) && Exports.isOpenToAll(callee, header.goal())
+    return mayHint(callee, header.goal())
         ? hintFor(header, tag, new Call(callee.id(), header.goal(), binding))
         : null;
   }
 
+  /** The same for a walk's call. The hint goes in the visit's reply. */
+  public byte @Nullable [] hintForVisit(Goal goal, PeerContext callee, Row binding) {
+    return mayHint(callee, goal)
+        ? hintFor(
+            new Call(callee.id(), goal, binding),
+            Search.OF_VISITS,
+            /* isTailCall= */ true,
+            Tickets.Scope.ofVisits(place.attempt, hints.period()))
+        : null;
+  }
+
+  private boolean mayHint(PeerContext callee, Goal goal) {
+    return hints.settings().includes(callee.peer()) && Exports.isOpenToAll(callee, goal);
+  }
+
   @Nullable Row hintFor(CallHeader header, long tag, Call call) {
+    ReturnAddress to = header.address();
+    byte[] hint =
+        hintFor(
+            call,
+            Search.of(header, tag),
+            header.kind() != CallHeader.Kind.CALL,
+            scope(to.node(), to.inbox(), hints.period()));
+    return hint == null ? null : new Row(hint, 0, hint.length);
+  }
+
+  private byte @Nullable [] hintFor(
+      Call call, Search search, boolean isTailCall, Tickets.Scope scope) {
     Long id = hints.findId(call);
-    if (id != null && !host().arrives(header, tag, new SubgoalId(call.peer(), id))) {
+    if (id != null && !host().arrives(search, new SubgoalId(call.peer(), id))) {
       return null;
     }
     if (id != null && hints.find(call) instanceof Link link && link.hasPath()) {
@@ -142,13 +175,9 @@ public final class SitePaths {
       }
       long forks = Math.max(1, link.successors().size());
       pathBytesLeft -= link.path().length() * forks * forks;
-      ReturnAddress to = header.address();
-      return forks > 1 && areHopsCheap()
-          ? null
-          : host().hintFor(link, scope(to.node(), to.inbox(), hints.period()));
+      return forks > 1 && areHopsCheap() ? null : host().hintFor(link, scope);
     }
-    if (header.kind() != CallHeader.Kind.CALL
-        && (deepCallsLeft > 0 || (id == null && call.peer() == forgetfulPeer))) {
+    if (isTailCall && (deepCallsLeft > 0 || (id == null && call.peer() == forgetfulPeer))) {
       deepCallsLeft--;
       askMapper(call);
     }
@@ -165,6 +194,43 @@ public final class SitePaths {
 
   public void receiveChecks(List<Message.Letter> letters, Seals seals) {
     receive(letters, seals, PathLetter.Checks.class);
+  }
+
+  /** Those of a visit. */
+  public void receiveChecks(List<Visit.Check> asked) {
+    for (Visit.Check each : asked) {
+      if (isRecent(each.period())) {
+        memory.reserve(Message.ENTRY_BYTES);
+        checks.add(new Check(Tickets.Scope.ofVisits(place.attempt, each.period()), each.link()));
+      }
+    }
+  }
+
+  /** Leaves the rest of them without a reply. */
+  public void dropChecks() {
+    checks.clear();
+  }
+
+  /** The replies to a visit's checks, which are locked with the {@link #nonce}. */
+  public List<VisitReply.Checked> takeChecked() {
+    if (host == null) {
+      return List.of();
+    }
+    List<VisitReply.Checked> checked = new ArrayList<>();
+    host.takeReplies(
+        place.siteId,
+        (letter, _) -> {
+          for (PathLetter.Reply each : letter.replies()) {
+            checked.add(
+                new VisitReply.Checked(
+                    new Visit.Check(letter.period(), each.link()), each.locked()));
+          }
+        });
+    return checked;
+  }
+
+  public long nonce() {
+    return place.siteId;
   }
 
   public void receiveReplies(List<Message.Letter> letters, Seals seals) {
@@ -184,14 +250,25 @@ public final class SitePaths {
 
   /** Replies to one check, or follows one reply. There must be work. */
   public void takeStep(Checker checker, PathFollower.Starter starter) {
-    if (!(checks.poll() instanceof Check check)) {
+    if (checks.isEmpty()) {
       requireNonNull(follower).followNext(starter);
-    } else if (!(hints.find(check.link) instanceof Link link)) {
+    } else {
+      var _ = answerCheck(checker);
+    }
+  }
+
+  /** There must be one. Returns the bytes of its reply. */
+  public int answerCheck(Checker checker) {
+    Check check = checks.remove();
+    if (!(hints.find(check.link) instanceof Link link)) {
       forgetfulPeer = hints.hasRoom() ? check.link.peer() : forgetfulPeer;
     } else if (place.directory.peer(check.link.peer()) instanceof Peer peer
         && hints.settings().includes(peer)) {
+      long before = host().lockedBytes;
       checker.run(peer.id(), at -> host().reply(check, place.siteId, link, at));
+      return (int) (host().lockedBytes - before);
     }
+    return 0;
   }
 
   /** Null unless that link was checked for the header's node, and the proof is of its ticket. */
@@ -270,7 +347,7 @@ public final class SitePaths {
   private void take(PathLetter letter, int sender) {
     switch (letter) {
       case PathLetter.Checks(long site, int period, List<SubgoalId> links) -> {
-        if (Math.abs((long) period - hints.period()) <= 1) {
+        if (isRecent(period)) {
           memory.reserve((long) Message.ENTRY_BYTES * links.size());
           Tickets.Scope scope = scope(sender, site, period);
           links.forEach(link -> checks.add(new Check(scope, link)));
@@ -282,6 +359,10 @@ public final class SitePaths {
         }
       }
     }
+  }
+
+  private boolean isRecent(int period) {
+    return Math.abs((long) period - hints.period()) <= 1;
   }
 
   private boolean isDeep(int hops) {

@@ -44,7 +44,21 @@ final class Tickets {
    * @param site the part of that address's inbox that names its site
    * @param period see {@link Hints#period}
    */
-  record Scope(long attempt, int node, long site, int period) {}
+  record Scope(long attempt, int node, long site, int period) {
+    private static final int VISITS = -1;
+
+    /**
+     * The origin's, in its visits. Such a ticket shows the link's binding, so it is given only for
+     * open calls, and no return address can ask for this scope.
+     */
+    static Scope ofVisits(long attempt, int period) {
+      return new Scope(attempt, VISITS, 0, period);
+    }
+
+    boolean isOfVisits() {
+      return node == VISITS;
+    }
+  }
 
   /** A link's two tickets. They differ only in their proofs, so a start shows which was given. */
   record Pair(Ticket ofCall, Ticket ofAnswerAndCall) {}

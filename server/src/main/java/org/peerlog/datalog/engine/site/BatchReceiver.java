@@ -23,7 +23,7 @@ import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
 /** Takes in what the peers of one node, which may be this one, have for the peers here. */
-final class BatchReceiver implements Batch, Visits.Tables {
+final class BatchReceiver implements Batch {
   /** Answers may be for a few nodes that have joined since this node's directory was made. */
   private static final int MOST_UNLISTED_NODES = 8;
 
@@ -59,11 +59,10 @@ final class BatchReceiver implements Batch, Visits.Tables {
     }
     if (router.charges.refusal(header, caller, callee, binding) instanceof Missing refusal) {
       router.fail(header.level(), refusal);
-    } else if (this == router.local
-        || !(directory.peer(callee) instanceof Peer to
-            && router.visits().takeDirect(header, tag, caller, to, binding))) {
+    } else {
       add(limitEvidence(header, callerId), caller, callee, tag, binding);
-      if (header.kind() != CallHeader.Kind.OFFER) {
+      // A walk's hints come with its visits.
+      if (header.kind() != CallHeader.Kind.OFFER && !router.walks.isOfWalk(header)) {
         int width = header.goal().adornment().given();
         giveHint(header, callee, tag, hintedBinding.wrap(binding).keepFirst(width));
       }
@@ -96,14 +95,13 @@ final class BatchReceiver implements Batch, Visits.Tables {
     throw new MalformedException("a node spoke for a peer that is not its own");
   }
 
-  @Override
-  public void giveHint(CallHeader header, int callee, long tag, Row binding) {
+  /** Tells the return address if a call from another peer has reached a known path. */
+  private void giveHint(CallHeader header, int callee, long tag, Row binding) {
     if (paths.mayBeOnChain(callee, binding)
         && router.peers.called(callee) instanceof PeerContext peer
         && paths.hintFor(header, tag, peer, binding) instanceof Row hint) {
       ReturnAddress address = header.address();
       router.batchFor(address.node(), address.peer(), header.level()).hint(header, tag, hint);
-      router.parts.outbox().pullOpenCalls();
     }
   }
 
@@ -140,25 +138,11 @@ final class BatchReceiver implements Batch, Visits.Tables {
       started = tables.headers().offerAndForward(started);
       row = row.concat(Row.of(callee.name()));
     }
-    if (!router.visits().takeDirect(started, tag, caller, callee, row)) {
-      add(started, caller, callee.id(), tag, row);
-    }
-    // The origin drops the open calls to links that were started with this one.
-    router.parts.outbox().pullOpenCalls();
+    add(started, caller, callee.id(), tag, row);
   }
 
-  @Override
-  public void add(CallHeader header, Peer caller, int callee, long tag, Row binding) {
-    add(header, caller, callee, tag, binding, /* isCounted= */ false);
-  }
-
-  @Override
-  public void addCounted(CallHeader header, Peer caller, int callee, long tag, Row binding) {
-    add(header, caller, callee, tag, binding, /* isCounted= */ true);
-  }
-
-  private void add(
-      CallHeader header, Peer caller, int callee, long tag, Row binding, boolean isCounted) {
+  /** Gives one binding to the tables. */
+  void add(CallHeader header, Peer caller, int callee, long tag, Row binding) {
     router.lastCallee = callee;
     tables.setCaller(caller.id());
     Agenda.Share before = tables.agenda().current();
@@ -166,9 +150,7 @@ final class BatchReceiver implements Batch, Visits.Tables {
       tables.agenda().workFor(callee);
     }
     if (router.subqueries.ofCall(header, caller, callee) instanceof Subquery subquery) {
-      if (!isCounted) {
-        subquery.countRequest();
-      }
+      subquery.countRequest();
       subquery.add(tag, binding);
     }
     tables.agenda().workFor(before);

@@ -57,6 +57,7 @@ final class CallRouter implements Router {
   final BatchReceiver local;
   final Charges charges;
   final BindingMeter meter;
+  final WalkTables walks;
 
   /** By node. */
   IntUnaryOperator wireVersions = _ -> 0;
@@ -73,22 +74,20 @@ final class CallRouter implements Router {
   private final QueryContext query;
   private final Outbox outbox;
   private final TableContext tables;
-  private final Visits visits;
   private final Row peerName = new Row();
   private @Nullable BatchReader unfinished;
 
   CallRouter(
       SiteParts parts,
-      QueryContext query,
+      SiteOpening attempt,
       LocalPeers peers,
-      BindingMeter.Factory meters,
       Function<Router, TableContext> tablesOf) {
     node = parts.node();
     directory = parts.directory();
     route = parts.route();
     outbox = parts.outbox();
     this.parts = parts;
-    this.query = query;
+    this.query = attempt.evaluation;
     this.peers = peers;
     lastCallee = query.origin().id();
     tables = tablesOf.apply(this);
@@ -96,13 +95,9 @@ final class CallRouter implements Router {
     local = new BatchReceiver(this, node);
     subqueries = new Subqueries(tables, query, peers, route.originNode());
     consults = new Consults(parts, peers, tables);
-    visits = new Visits(new Visits.Context(parts, query, peers, tables, consults, local));
-    meter = meters.open(query.origin(), tables.memory());
-    charges = new Charges(meter, query.origin(), peers, visits);
-  }
-
-  Visits visits() {
-    return visits;
+    walks = new WalkTables(attempt, this);
+    meter = attempt.context.meters().open(query.origin(), tables.memory());
+    charges = new Charges(meter, query.origin(), peers, attempt.reached);
   }
 
   TableContext tables() {
@@ -121,9 +116,9 @@ final class CallRouter implements Router {
     unfinished = isRead ? null : reader;
   }
 
-  /** Whether a long batch or visit has been only partly read. */
+  /** Whether a long message has been only partly read. */
   boolean isInBatch() {
-    return unfinished != null || visits.isInVisit();
+    return unfinished != null || walks.isInMessage();
   }
 
   /** Calls a link that one of this site's calls is now known to lead to. */
@@ -167,7 +162,7 @@ final class CallRouter implements Router {
       return false;
     }
     CallHeader both = tables.headers().offerAndForward(header);
-    return visits.offerAndCall(both, tag, caller.peer(), to, arguments.binding())
+    return walks.offerAndCall(both, tag, caller.peer(), to, arguments.binding())
         || (continuation.mayOffer(caller.peer().id(), to.id(), header.address().peer())
             && call(caller, callee, both, to, tag, arguments.all()));
   }

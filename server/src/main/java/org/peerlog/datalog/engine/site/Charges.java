@@ -19,16 +19,16 @@ final class Charges {
   private final BindingMeter meter;
   private final Peer origin;
   private final LocalPeers peers;
-  private final Visits visits;
+  private final ReachedSubgoals reached;
 
   /** The callee's id and the key's hash, of what the origin has last vouched for. */
   private long vouchedFor = -1;
 
-  Charges(BindingMeter meter, Peer origin, LocalPeers peers, Visits visits) {
+  Charges(BindingMeter meter, Peer origin, LocalPeers peers, ReachedSubgoals reached) {
     this.meter = meter;
     this.origin = origin;
     this.peers = peers;
-    this.visits = visits;
+    this.reached = reached;
   }
 
   /** The next call is for this key, which is no guess. */
@@ -50,7 +50,7 @@ final class Charges {
             ? requireNonNull(header.address().continuation()).binding().apply(row, new Row())
             : row;
     Row key = binding.columns(0, 1);
-    if (hashOf(callee, key) == vouchedFor || visits.hasReached(callee, key)) {
+    if (hashOf(callee, key) == vouchedFor || reached.contains(callee, key)) {
       return null;
     }
     PeerContext called = at.peer();

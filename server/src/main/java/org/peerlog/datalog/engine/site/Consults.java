@@ -237,9 +237,7 @@ final class Consults {
     if (!SizeLimits.fits(binding)) {
       throw new MalformedException(SizeLimits.LONG_ROW);
     }
-    long hash = at.records.hash(WalkEntry.OFFER, binding);
-    SubgoalRecord record = at.records.remembered(WalkEntry.OFFER, binding, hash, Row.EMPTY);
-    record = record != null ? record : at.records.make(WalkEntry.OFFER, binding, hash, Row.EMPTY);
+    SubgoalRecord record = at.records.find(WalkEntry.OFFER, binding, Row.EMPTY);
     agenda.spend(record.fuel());
     at.taken.addBinding();
     at.peer.countMessage(at.taken.caller());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
@@ -22,8 +23,8 @@ import org.peerlog.datalog.engine.evaluation.OwnReads;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.evaluation.QueryContext;
 import org.peerlog.datalog.engine.evaluation.Taken;
-import org.peerlog.datalog.engine.exchange.Outbox;
 import org.peerlog.datalog.engine.path.Call;
+import org.peerlog.datalog.engine.table.Agenda;
 import org.peerlog.datalog.engine.table.GoalTable;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
@@ -32,6 +33,8 @@ import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.compiler.Planner;
 import org.peerlog.datalog.store.LossAges;
@@ -46,37 +49,38 @@ import org.peerlog.datalog.store.Snapshot;
  * origin no later than anything that rests on it. A check pins it too, but reports nothing.
  */
 final class LocalPeers {
+  private final SiteOpening attempt;
   private final SiteContext context;
   private final Directory directory;
   private final Terms terms;
   private final FirstVersions firstVersions;
   private final QueryContext query;
-  private final Outbox outbox;
+  private final Failures failures;
   private final Int2ObjectMap<PeerTables> peers = new Int2ObjectLinkedOpenHashMap<>(4);
   private final Int2ObjectMap<PeerContext> checked = new Int2ObjectOpenHashMap<>(0);
   private final List<PeerContext> unreported = new ArrayList<>();
   private final Consumer<PeerContext> onUnreportedWork = unreported::add;
   private List<Message.CheckedVersion> checkedVersions = List.of();
   private long lossMillis = LossAges.NEVER;
-  private Question.@Nullable ReadBy readBy;
 
-  LocalPeers(
-      SiteContext context,
-      Directory directory,
-      SiteOpening opening,
-      QueryContext query,
-      Outbox outbox) {
-    this.context = context;
-    this.directory = directory;
-    this.terms = opening.terms();
-    this.firstVersions = opening.versions();
-    this.query = query;
-    this.outbox = outbox;
+  /** Takes what the origin is to hear of. */
+  interface Failures {
+    void add(int level, Missing missing);
   }
 
-  /** If the origin's rules have changed since the query was read, it stays at that version. */
-  void keepOriginsRules(Question.@Nullable ReadBy rules) {
-    readBy = rules;
+  LocalPeers(SiteOpening attempt, Failures failures) {
+    this.attempt = attempt;
+    this.failures = failures;
+    context = attempt.context;
+    directory = attempt.directory;
+    terms = attempt.terms;
+    firstVersions = attempt.versions;
+    query = attempt.evaluation;
+  }
+
+  /** Something at this level can never be complete. */
+  void fail(int level, Missing missing) {
+    failures.add(level, missing);
   }
 
   /**
@@ -97,8 +101,7 @@ final class LocalPeers {
     return switch (read(peer)) {
       case Reading.Ready(Snapshot snapshot) -> add(contextOf(peer, snapshot, onUnreportedWork));
       case Reading.VersionGone(String detail) -> {
-        outbox.fail(
-            level, new Missing(peer.name().toString(), Missing.Reason.VERSION_GONE, detail));
+        fail(level, new Missing(peer.name().toString(), Missing.Reason.VERSION_GONE, detail));
         yield null;
       }
       case Reading.Unavailable _ ->
@@ -114,8 +117,26 @@ final class LocalPeers {
     return peers.get(peerId) instanceof PeerTables known ? known.peer() : null;
   }
 
+  /**
+   * Runs a check of a path in its peer's snapshot, if there is one.
+   *
+   * @param check returns the fuel that it took
+   */
+  void runCheck(int peerId, ToIntFunction<PeerContext> check, Agenda agenda) {
+    if (openForCheck(peerId) instanceof PeerContext peer && !peer.isOutOfFuel()) {
+      agenda.workForNobody();
+      try {
+        agenda.spend(Fuel.observedBy(new CheckFuel(), () -> check.applyAsInt(peer)));
+      } catch (MemoryLimitException e) {
+        peer.giveUp(e); // Only on its checks. A call has a context of its own, and more fuel.
+      } catch (FaultException _) {
+        // The copy can't be read, which matters only if a call reaches it.
+      }
+    }
+  }
+
   /** The snapshot that a call would read, or null if there is none, which is no failure. */
-  @Nullable PeerContext openForCheck(int peerId) {
+  private @Nullable PeerContext openForCheck(int peerId) {
     if (checked.containsKey(peerId)) {
       return checked.get(peerId);
     }
@@ -185,7 +206,7 @@ final class LocalPeers {
         pin instanceof Pin.Latest
             ? firstVersions.open(peer, query.memory())
             : context.snapshots().open(peer, pin);
-    if (readBy != null
+    if (attempt.readBy instanceof Question.ReadBy readBy
         && peer.id() == query.origin().id()
         && !(pin instanceof Pin.Served)
         && reading instanceof Reading.Ready(Snapshot found)
@@ -221,11 +242,22 @@ final class LocalPeers {
     return messages;
   }
 
-  /** What each peer has done since the last report. */
-  List<Message.PeerWork> takeWork() {
+  /**
+   * What each peer has done since the last report.
+   *
+   * @param isAlone whether the origin may read this before the earlier ones
+   * @param hasTimes whether to say when each version was written, so that a dead feed shows
+   */
+  List<Message.PeerWork> takeWork(boolean isAlone, boolean hasTimes) {
     List<Message.PeerWork> work = new ArrayList<>(unreported.size());
     for (PeerContext peer : unreported) {
+      if (isAlone) {
+        peer.repeatEpoch();
+      }
       Message.PeerWork done = peer.takeWork();
+      if (hasTimes && done.epoch() != 0) {
+        done = done.writtenAt(peer.snapshot().servedMillis() / 1000);
+      }
       work.add(terms.isRetry() ? done.with(lossesBefore(peer.peer(), peer.snapshot())) : done);
     }
     unreported.clear();
@@ -310,10 +342,10 @@ final class LocalPeers {
   }
 
   /** Tells each peer's owner what this attempt has taken since the last time. */
-  void disclose(long queryId, List<Call> onlyChecked) {
+  void disclose(List<Call> onlyChecked) {
     for (Call call : onlyChecked) {
       Peer peer = requireNonNull(directory.peer(call.peer()));
-      disclose(queryId, peer, query.origin(), call.goal().relation(), 1, _ -> 0);
+      disclose(peer, query.origin(), call.goal().relation(), 1, _ -> 0);
     }
     for (PeerTables each : peers.values()) {
       Peer peer = each.peer().peer();
@@ -324,15 +356,15 @@ final class LocalPeers {
         if (steps.containsKey(relation)) { // An answer is the last step of its own proof.
           steps.merge(relation, -taken.takeRowsOf(0), Long::sum);
         }
-        disclose(queryId, peer, caller, relation, taken.bindings(), taken::takeRowsOf);
+        disclose(peer, caller, relation, taken.bindings(), taken::takeRowsOf);
         taken.logged();
       }
-      steps.forEach((shown, rows) -> disclose(queryId, peer, query.origin(), shown, 0, _ -> rows));
+      steps.forEach((shown, rows) -> disclose(peer, query.origin(), shown, 0, _ -> rows));
     }
     if (query.ownReads() instanceof OwnReads own) {
       for (OwnReads.Read read : own.totals()) {
         Peer origin = query.origin();
-        disclose(queryId, origin, origin, read.relation(), read.bindings(), _ -> read.tuples());
+        disclose(origin, origin, read.relation(), read.bindings(), _ -> read.tuples());
       }
       own.logged();
     }
@@ -342,12 +374,7 @@ final class LocalPeers {
    * @param rows of each of the relations that this one shows, by its place among them
    */
   private void disclose(
-      long queryId,
-      Peer peer,
-      Peer caller,
-      String relation,
-      long bindings,
-      IntToLongFunction rows) {
+      Peer peer, Peer caller, String relation, long bindings, IntToLongFunction rows) {
     List<String> shown = ProgramExtension.installed().writtenNames(relation);
     for (int i = 0; i < shown.size(); i++) {
       String written = shown.get(i);
@@ -359,7 +386,7 @@ final class LocalPeers {
           .disclosures()
           .record(
               new Disclosures.Disclosure(
-                  queryId,
+                  attempt.query,
                   peer,
                   peers.get(peer.id()) instanceof PeerTables read
                       ? read.peer().snapshot().version()

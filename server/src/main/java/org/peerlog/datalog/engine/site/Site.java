@@ -1,25 +1,17 @@
 package org.peerlog.datalog.engine.site;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
-import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.evaluation.Exports;
-import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.evaluation.QueryContext;
 import org.peerlog.datalog.engine.evaluation.Workspace;
 import org.peerlog.datalog.engine.exchange.Inquiries;
@@ -37,11 +29,8 @@ import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.Terms;
-import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
-import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.plan.Plan;
-import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.transport.Seals;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.SecretSeed;
@@ -53,14 +42,12 @@ import org.peerlog.datalog.value.SecretSeed;
  * <p>Invariant: however long it has been open, it takes in nothing once a peer has moved, and sends
  * nothing once an export that it has used is withdrawn.
  */
-public final class Site {
+public final class Site implements SlicedWork {
   private static final int MESSAGE_BYTES = 64;
-  private static final int PATH_STEP_FUEL = 4;
 
-  private final long query;
+  private final SiteOpening attempt;
   private final int node;
   private final Terms terms;
-  private final Directory directory;
   private final EngineLimits limits;
   private final MemoryAccount memory;
   private final Workspace workspace;
@@ -81,66 +68,49 @@ public final class Site {
 
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(4);
 
-  private final Supplier<Directory> currentDirectory;
-
-  /** The newest that is known to agree with the one that the site opened under. */
-  private Directory confirmedDirectory;
-
   private boolean hasWorked;
   private boolean hasWorkedSinceLog;
   private long unreadBytes;
   private int lastSender;
   private long flushAtFuel;
 
-  /** How much more fuel the walk has had than the tables, since both have had work. */
-  private long walksLead;
-
   private record Arrival(int sender, Message.Ledgered message) {}
 
   /**
-   * @param memory for all that the site holds; the caller closes it
    * @param id fresh and random
    */
-  public Site(
-      SiteContext context,
-      Workspace workspace,
-      Tags tags,
-      SiteOpening opening,
-      MemoryAccount memory,
-      long id) {
-    Message.Opening first = opening.first();
-    terms = opening.terms();
-    this.memory = memory;
-    this.workspace = workspace;
-    query = first.query();
-    node = context.node();
-    limits = context.limits();
-    directory = context.directory().get();
-    currentDirectory = context.directory();
-    confirmedDirectory = directory;
+  public Site(SiteOpening attempt, Tags tags, long id) {
+    this.attempt = attempt;
+    terms = attempt.terms;
+    evaluation = attempt.evaluation;
+    memory = evaluation.memory();
+    workspace = evaluation.workspace();
+    node = attempt.context.node();
+    limits = evaluation.limits();
     lastSender = node;
     flushAtFuel = limits.flushFuel();
 
+    Directory directory = attempt.directory;
     Route route = terms.route();
-    Peer origin = requireNonNull(directory.peer(route.originPeer()));
     boolean mayRelay = terms.mayRelay() && directory.nodes().size() > limits.fewNodes();
-    evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
     agenda = new Agenda(workspace, memory, this::unreadBytes);
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
-    reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay, terms.pulling());
-    peers = new LocalPeers(context, directory, opening, evaluation, outbox);
-    paths =
-        new SitePaths(
-            context.hints(),
-            new SitePaths.Place(node, id, first.attempt(), terms, directory),
-            memory);
+    reporter =
+        new Reporter(
+            new Reporter.Attempt(
+                attempt.query, attempt.attempt, attempt.encodedTerms, route.originNode()),
+            node,
+            id,
+            limits,
+            mayRelay);
+    peers = new LocalPeers(attempt, outbox::fail);
+    paths = attempt.newPaths(id, memory);
     inquiries = new Inquiries(node, id, new Self(), outbox, reporter.waits(), memory);
     router =
         new CallRouter(
             new SiteParts(node, id, directory, route, outbox, paths, inquiries),
-            evaluation,
+            attempt,
             peers,
-            context.meters(),
             self ->
                 new TableContext(
                     node, id, tags, workspace, memory, agenda, self, reporter.waits()));
@@ -153,7 +123,7 @@ public final class Site {
    */
   public void ask(Question question, @Nullable Consumer<WalkStart> walks) {
     router.tables().announceWalksTo(walks);
-    peers.keepOriginsRules(question.readBy());
+    attempt.readBy = question.readBy();
     agenda.workFor(question.origin().id());
     agenda.add(
         0,
@@ -163,15 +133,6 @@ public final class Site {
             origin.table(router.tables(), body, LongList.of()).evaluateQuery();
           }
         });
-  }
-
-  /** This comes too late for a peer that the query has already reached. */
-  public void pin(List<Message.Version> versions) {
-    for (Message.Version each : versions) {
-      if (directory.peer(each.peer()) != null) {
-        terms.pins().put(each.peer(), new Pin.Served(each.version()));
-      }
-    }
   }
 
   /** Queues a message, unless it is a duplicate. */
@@ -206,6 +167,7 @@ public final class Site {
     reporter.joinWideRound();
   }
 
+  @Override
   public boolean hasWork() {
     return !arrivals.isEmpty() || paths.hasWork() || hasTask() || outbox.hasRest();
   }
@@ -228,15 +190,13 @@ public final class Site {
     return evaluation.awaitsOrigin();
   }
 
-  /**
-   * Works for one slice. Sends only when the work is done or much has gathered, so batches grow by
-   * themselves under load.
-   *
-   * @throws FaultException if the attempt can't go on
-   */
+  /** Sends only when the work is done or much has gathered, so batches grow by themselves. */
+  @Override
   public void work(MessageSink sink, CriticalPath criticalPath, long millisLeft) {
     router.wireVersions = sink::wireVersion;
-    confirmDirectory();
+    if (attempt.isOutdated()) {
+      throw new FaultException(new FaultCause.Outdated(busiestPeer()));
+    }
     boolean isFirstSlice = !hasWorked;
     hasWorked = true;
     hasWorkedSinceLog = true;
@@ -253,18 +213,19 @@ public final class Site {
       flushAtFuel = agenda.spent() + limits.flushFuel();
       int messages = peers.takeMessages();
       agenda.giveWay();
-      List<Integer> latePeers = latePeers();
+      List<Integer> latePeers = agenda.peersWithTasks();
+      int originsVersion = sink.wireVersion(terms.route().originNode());
       Message.PathNotes notes = paths.takeNotes(peers.takeCheckedVersions(), sink.seals());
       var progress =
           new Reporter.Progress(
-              workFor(sink),
+              peers.takeWork(
+                  /* isAlone= */ false, originsVersion >= Message.PeerWork.FIRST_WITH_TIMES),
               messages,
-              Math.max(deepestLevel(), paths.mayStartLinks() ? 0 : -1),
+              Math.max(agenda.deepestLevel(), paths.mayStartLinks() ? 0 : -1),
               latePeers.isEmpty() ? List.of(busiestPeer()) : latePeers,
               criticalPath,
               millisLeft,
               notes.withLoss(peers.takeLossMillis()));
-      reporter.routeOpenCalls(outbox, terms.route(), directory);
       reporter.send(outbox, inquiries, progress, sink);
       paths.askForMappings(sink);
     }
@@ -280,33 +241,33 @@ public final class Site {
     return reporter.bytesSent();
   }
 
-  /** For work that was done on its behalf during a slice. */
+  @Override
   public void spendFuel(int fuel) {
     if (!workspace.spendInExpansion(fuel)) {
       agenda.spend(fuel);
     }
   }
 
-  /** The peer that is being worked for. */
+  @Override
   public int currentPeer() {
     return agenda.current().peer();
   }
 
-  /** The peer to name if this site is too big or broken. */
+  @Override
   public int busiestPeer() {
     return agenda.busiestPeer(router.lastCallee);
   }
 
-  /** The peer to name if memory runs out. */
+  @Override
   public int largestPeer() {
     return agenda.largestPeer(busiestPeer());
   }
 
-  /** Tells each peer's owner what this attempt has taken since the last time. */
+  @Override
   public void disclose() {
     if (hasWorkedSinceLog) {
       hasWorkedSinceLog = false;
-      peers.disclose(query, paths.onlyChecked());
+      peers.disclose(paths.onlyChecked());
     }
   }
 
@@ -315,8 +276,8 @@ public final class Site {
     if (arrivals.peek() instanceof Arrival arrival) {
       take(arrival, seals);
     } else if (paths.hasWork()) {
-      agenda.spend(PATH_STEP_FUEL);
-      paths.takeStep(this::runCheck, router::start);
+      agenda.spend(SitePaths.STEP_FUEL);
+      paths.takeStep((peer, check) -> peers.runCheck(peer, check, agenda), router::start);
     } else if (hasTask()) {
       runNextTask();
     } else {
@@ -326,29 +287,7 @@ public final class Site {
   }
 
   private boolean hasTask() {
-    return (!agenda.isEmpty() || router.visits().hasWork()) && !awaitsOrigin();
-  }
-
-  /** -1 if no work is left. */
-  private int deepestLevel() {
-    return Math.max(agenda.deepestLevel(), router.visits().hasWork() ? 0 : -1);
-  }
-
-  private List<Integer> latePeers() {
-    if (!router.visits().hasWork()) {
-      return agenda.peersWithTasks();
-    }
-    Set<Integer> late = new LinkedHashSet<>(agenda.peersWithTasks());
-    router.visits().listQueues(late);
-    return List.copyOf(late);
-  }
-
-  private void confirmDirectory() {
-    Directory current = currentDirectory.get();
-    if (!current.equals(confirmedDirectory) && !current.keepsPlacesOf(confirmedDirectory)) {
-      throw new FaultException(new FaultCause.Outdated(busiestPeer()));
-    }
-    confirmedDirectory = current;
+    return !agenda.isEmpty() && !awaitsOrigin();
   }
 
   /** Stops as soon as may be, and sends what there is. */
@@ -366,13 +305,10 @@ public final class Site {
     try {
       switch (arrival.message) {
         case Message.Work work -> {
-          paths.beginMessage(work.criticalPath().hops(), batchBytes(work), query);
+          paths.beginMessage(work.criticalPath().hops(), batchBytes(work), attempt.query);
           router.receive(arrival.sender, work.batch());
         }
-        case Message.TableCalls visit -> {
-          paths.beginMessage(visit.criticalPath().hops(), batchBytes(visit), query);
-          router.visits().take(visit);
-        }
+        case Message.TableCalls calls -> router.walks.take(calls);
         case Message.PathReplies replies -> paths.receiveReplies(replies.letters(), seals);
         case Message.Release release -> take(release);
       }
@@ -400,32 +336,10 @@ public final class Site {
     }
   }
 
-  private void runCheck(int peerId, ToIntFunction<PeerContext> check) {
-    if (peers.openForCheck(peerId) instanceof PeerContext peer && !peer.isOutOfFuel()) {
-      agenda.workForNobody();
-      try {
-        agenda.spend(Fuel.observedBy(new CheckFuel(), () -> check.applyAsInt(peer)));
-      } catch (MemoryLimitException e) {
-        peer.giveUp(e); // Only on its checks. A call has a context of its own, and more fuel.
-      } catch (FaultException _) {
-        // The copy can't be read, which matters only if a call reaches it.
-      }
-    }
-  }
-
   /** A call's return address and tag may lead back here, and are only checked when answered. */
   private void runNextTask() {
     try {
-      // Whichever has had less goes first, so neither can keep the other waiting.
-      long before = agenda.spent();
-      boolean areBothBusy = router.visits().hasWork() && !agenda.isEmpty();
-      boolean isWalks = areBothBusy ? walksLead <= 0 : agenda.isEmpty();
-      if (isWalks) {
-        router.visits().work();
-      } else {
-        agenda.runNext();
-      }
-      walksLead = areBothBusy ? walksLead + (isWalks ? 1 : -1) * (agenda.spent() - before) : 0;
+      agenda.runNext();
     } catch (MalformedException e) {
       if (lastSender == node) {
         throw e;
@@ -441,7 +355,7 @@ public final class Site {
   private static int batchBytes(Message.Ledgered message) {
     return switch (message) {
       case Message.Work work -> work.batch().length;
-      case Message.TableCalls visit -> visit.shape().length + visit.calls().length;
+      case Message.TableCalls calls -> calls.shape().length + calls.calls().length;
       case Message.PathReplies _, Message.Release _ -> 0;
     };
   }
@@ -455,25 +369,12 @@ public final class Site {
 
     @Override
     public int deepestTask() {
-      return deepestLevel();
+      return agenda.deepestLevel();
     }
 
     @Override
     public int busiestPeer() {
       return Site.this.busiestPeer();
     }
-  }
-
-  /** A peer's first report says when its version was written, so that a dead feed shows. */
-  private List<Message.PeerWork> workFor(MessageSink sink) {
-    List<Message.PeerWork> work = peers.takeWork();
-    if (sink.wireVersion(terms.route().originNode()) >= Message.PeerWork.FIRST_WITH_TIMES) {
-      work.replaceAll(
-          each ->
-              each.epoch() != 0 && peers.called(each.peer()) instanceof PeerContext peer
-                  ? each.writtenAt(peer.snapshot().servedMillis() / 1000)
-                  : each);
-    }
-    return work;
   }
 }

@@ -39,9 +39,17 @@ final class Worker implements EngineHost, Jobs.Job {
   /** A job must name some time for its next turn, even if it has nothing to do. */
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  private static final long LAZY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Stands for a node, as the source of the events that begin at this one. */
   private static final int HERE = -1;
 
+  /** See {@link EngineHost#passOnEnded}. */
+  interface Siblings {
+    long[] passOnEnded(Worker from, int origin, long[] queries, boolean canWait);
+  }
+
+  private final Siblings siblings;
   private final @Nullable Worker learner;
   private final Beat beat;
   private final Links links;
@@ -56,6 +64,7 @@ final class Worker implements EngineHost, Jobs.Job {
   private volatile boolean running = true;
   private volatile @Nullable Heartbeat turn;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
+  private volatile long sleepsUntil = System.nanoTime();
   private long lastRoundNanos;
   private long awakeMeasuredAt = System.nanoTime();
   private long sleptNanos;
@@ -71,7 +80,9 @@ final class Worker implements EngineHost, Jobs.Job {
       Links links,
       Jobs jobs,
       Admissions admissions,
+      Siblings siblings,
       @Nullable Worker learner) {
+    this.siblings = siblings;
     this.admissions = admissions;
     this.monitor = admissions.newMonitor();
     this.learner = learner;
@@ -93,6 +104,14 @@ final class Worker implements EngineHost, Jobs.Job {
   void submit(int node, Consumer<Engine> event) {
     news.separate(node);
     enqueue(node, event);
+  }
+
+  /** The same, but it does not wake a worker that will soon have a turn in any case. */
+  void submitLazily(int node, Consumer<Engine> event) {
+    events.add(node, event);
+    if (sleepsUntil - System.nanoTime() > LAZY_NANOS) {
+      waker.wake();
+    }
   }
 
   /** News of that node's link. */
@@ -175,7 +194,9 @@ final class Worker implements EngineHost, Jobs.Job {
     if (!isIdle) {
       return now;
     }
-    return Math.min(TimeUnit.MILLISECONDS.toNanos(engine.wakesAt()), now + LONGEST_SLEEP_NANOS);
+    sleepsUntil =
+        Math.min(TimeUnit.MILLISECONDS.toNanos(engine.wakesAt()), now + LONGEST_SLEEP_NANOS);
+    return events.isEmpty() ? sleepsUntil : now;
   }
 
   @Override
@@ -215,6 +236,11 @@ final class Worker implements EngineHost, Jobs.Job {
   @Override
   public void passToLearner(Message.Mapping steps) {
     requireNonNull(learner).submit(other -> other.learn(steps));
+  }
+
+  @Override
+  public long[] passOnEnded(int origin, long[] queries, boolean canWait) {
+    return siblings.passOnEnded(this, origin, queries, canWait);
   }
 
   /** Sockets and TLS take about as long as turns do, but a worker may also have its own thread. */

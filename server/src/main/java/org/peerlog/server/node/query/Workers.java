@@ -4,10 +4,14 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -26,6 +30,7 @@ import org.peerlog.datalog.engine.evaluation.ExpansionCache;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.plan.compiler.Planner;
 import org.peerlog.datalog.transport.FrameQuota;
@@ -96,7 +101,14 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     ticker = new AdmissionTicker(admissions);
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(
-          new Worker(i, context, links, jobs, admissions, i == 0 ? null : workers.getFirst()));
+          new Worker(
+              i,
+              context,
+              links,
+              jobs,
+              admissions,
+              this::passOnEnded,
+              i == 0 ? null : workers.getFirst()));
     }
     malformed =
         Counter.builder("peerlog.query.frames.malformed")
@@ -223,6 +235,33 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private void drop(int node, MalformedException why) {
     malformed.increment();
     log.debug("Dropped a frame from node {}: {}", node, why.getMessage());
+  }
+
+  private long[] passOnEnded(Worker from, int origin, long[] queries, boolean canWait) {
+    if (workers.size() == 1) {
+      return queries;
+    }
+    Map<Worker, LongList> byWorker = new HashMap<>();
+    for (long query : queries) {
+      byWorker.computeIfAbsent(workerOf(query), _ -> new LongArrayList(1)).add(query);
+    }
+    LongList own = byWorker.remove(from);
+    byWorker.forEach(
+        (worker, ended) -> {
+          long bytes = Message.ENTRY_BYTES + 2L * Long.BYTES * ended.size();
+          quota.of(origin).take(bytes);
+          Consumer<Engine> event =
+              engine -> {
+                quota.of(origin).release(bytes);
+                engine.queriesEnded(origin, ended.toLongArray());
+              };
+          if (canWait) {
+            worker.submitLazily(origin, event);
+          } else {
+            worker.submit(origin, event);
+          }
+        });
+    return own == null ? new long[0] : own.toLongArray();
   }
 
   private Worker workerOf(long query) {

@@ -1,0 +1,344 @@
+package org.peerlog.datalog.engine.site;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.evaluation.RecordGroup;
+import org.peerlog.datalog.engine.evaluation.SubgoalRecord;
+import org.peerlog.datalog.engine.evaluation.Workspace;
+import org.peerlog.datalog.engine.path.SitePaths;
+import org.peerlog.datalog.engine.table.Agenda;
+import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.WalkEntry;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Row;
+
+/**
+ * Makes the reply to one visit. It copies one {@link SubgoalRecord} after another, breadth first
+ * through the peers of this node, and makes no object for a subgoal.
+ *
+ * <p>Invariant: an entry says that its subgoal was called only if its record lists every call. So
+ * the run may stop after any entry, and the origin knows all that is left to do.
+ */
+final class VisitRun {
+  private static final int BOTH = WalkEntry.CALL | WalkEntry.OFFER;
+
+  /** A larger reply could not be compressed, and would keep the origin waiting for its start. */
+  private static final int FULL_REPLY_BYTES = 240 << 10;
+
+  /** A reply also leaves once it has cost so many of a site's reports. */
+  private static final int REPORTS_OF_FUEL = 16;
+
+  private static final int USUAL_ENTRY_BYTES = 128;
+  private static final int MOST_CREDIT = 8192;
+  private static final int HINT_BYTES = 32;
+
+  /** The reply's buffer doubles as it grows, and is then copied into a frame. */
+  private static final long COPIES = 3;
+
+  // The ints of one queued subgoal. Its binding lies in the visit if the origin called it, and
+  // otherwise in the reply.
+  private static final int PLACE = 0;
+  private static final int PARTS = 1;
+  private static final int FROM = 2;
+  private static final int TO = 3;
+  private static final int INTS = 4;
+  private static final int QUEUED_BYTES = Integer.BYTES * INTS + Long.BYTES;
+
+  private final Visit visit;
+  private final SiteOpening attempt;
+  private final WalkPeers walk;
+  private final LocalPeers peers;
+  private final SitePaths paths;
+  private final Agenda agenda;
+  private final MemoryAccount memory;
+  private final int fullBytes;
+  private final long fullFuel;
+  private final long fuelBefore;
+  private final WalkEntry unread;
+  private final ByteWriter out = new ByteWriter(0);
+  private final List<byte[]> hints = new ArrayList<>(0);
+  private final Row binding = new Row();
+
+  private int[] queue = {};
+
+  /** By place in the queue. Null if the peer's version is gone. */
+  private @Nullable WalkPeer[] queuedPeers = {};
+
+  private int head;
+  private int tail;
+
+  /** How many calls the visit has, once they have all been read. */
+  private int listed = -1;
+
+  private int places;
+  private int lastPlace = -1;
+  private int pathBytes;
+  private int roomBytes;
+  private long reservedBytes;
+
+  record Context(
+      SiteOpening attempt, WalkPeers walk, LocalPeers peers, SitePaths paths, Agenda agenda) {}
+
+  VisitRun(Visit visit, Context context) {
+    this.visit = visit;
+    attempt = context.attempt;
+    walk = context.walk;
+    peers = context.peers;
+    paths = context.paths;
+    agenda = context.agenda;
+    memory = attempt.evaluation.memory();
+    EngineLimits limits = attempt.evaluation.limits();
+    fullBytes = Math.min(FULL_REPLY_BYTES, limits.batchBytes());
+    fullFuel = (long) REPORTS_OF_FUEL * limits.flushFuel();
+    fuelBefore = agenda.spent();
+    unread = new WalkEntry(visit.calls(), visit.calls().length, walk.shape.bindingWidth());
+  }
+
+  /**
+   * Works while the agenda has fuel. Returns whether the reply is ready.
+   *
+   * @throws MalformedException if the visit is
+   */
+  boolean advance() {
+    do {
+      if (listed < 0) {
+        readCall();
+      } else if (paths.hasWork()) {
+        answerCheck();
+      } else {
+        runGroup();
+      }
+      if (listed >= 0 && !paths.hasWork() && (head == tail || (head > 0 && isFull()))) {
+        return true;
+      }
+    } while (agenda.hasFuel());
+    return false;
+  }
+
+  Row records() {
+    return out.asRow();
+  }
+
+  List<byte[]> hints() {
+    return hints;
+  }
+
+  /** As many calls as would fill a reply, if they are like these. A busy node gives fewer. */
+  int credit(int busyPercent) {
+    double used =
+        Math.max(
+            (double) out.size() / fullBytes, (double) (agenda.spent() - fuelBefore) / fullFuel);
+    double fitting = head == 0 ? Visit.FIRST_CREDIT : Math.min(MOST_CREDIT, 0.9 * head / used);
+    return (int) Math.max(1, fitting * (1 - 0.0075 * Math.min(100, busyPercent)));
+  }
+
+  void releaseMemory() {
+    memory.release(reservedBytes);
+  }
+
+  private boolean isFull() {
+    return out.size() >= fullBytes || agenda.spent() - fuelBefore >= fullFuel;
+  }
+
+  private void readCall() {
+    agenda.spend(1);
+    if (!unread.next()) {
+      listed = places;
+      return;
+    }
+    if (unread.has(~BOTH)) {
+      throw new MalformedException("a visit with the flags of a reply");
+    }
+    WalkPeer callee = walk.open(unread.peer());
+    if (callee != null && callee.isOpen()) {
+      if (!visit.isLong()) {
+        var _ = attempt.reached.add(callee.id, unread.binding());
+      }
+      if (unread.has(WalkEntry.CALL)) {
+        giveHint(callee, unread.binding());
+      }
+    }
+    enqueue(callee, unread.flags(), unread.binding().from(), unread.binding().to());
+    places++;
+  }
+
+  private void answerCheck() {
+    pathBytes += paths.answerCheck((peer, check) -> peers.runCheck(peer, check, agenda));
+    agenda.spend(SitePaths.STEP_FUEL);
+    if (pathBytes > FULL_REPLY_BYTES) {
+      paths.dropChecks();
+    }
+  }
+
+  /** Runs a few subgoals, whose records are fetched from memory together. */
+  private void runGroup() {
+    int count = Math.min(Workspace.PREFETCH_GROUP, tail - head);
+    var group = new RecordGroup(count);
+    for (int i = head; i < head + count; i++) {
+      if (!(queuedPeers[i] instanceof WalkPeer at && at.isOpen())) {
+        count = i - head;
+        break;
+      }
+      group.add(at.records, queue[INTS * i + PARTS], bindingAt(i));
+    }
+    if (count == 0) {
+      decline();
+      return;
+    }
+    Workspace workspace = attempt.evaluation.workspace();
+    group.prefetch(workspace);
+    // The whole group is put down to one of its peers, which is fair on average.
+    agenda.workFor(requireNonNull(queuedPeers[head]).id);
+    int done = 0;
+    do {
+      run(requireNonNull(queuedPeers[head]), group.hash(done));
+      head++;
+    } while (++done < count && agenda.hasFuel() && !isFull());
+    workspace.publishHits();
+  }
+
+  private void decline() {
+    int flags = RecordEntry.FAILED;
+    if (queuedPeers[head] instanceof WalkPeer at) {
+      if (at.peer.isOutOfFuel()) {
+        peers.fail(0, at.peer.outOfFuel());
+      } else {
+        flags = RecordEntry.REFUSED;
+      }
+    }
+    agenda.spend(1);
+    makeRoom(0);
+    beginEntry(flags).putRow(Row.EMPTY);
+    lastPlace = queue[INTS * head++ + PLACE];
+  }
+
+  private void run(WalkPeer at, long hash) {
+    int parts = queue[INTS * head + PARTS];
+    SubgoalRecord record = at.records.remembered(parts, bindingAt(head), hash, Row.EMPTY);
+    if (record == null) {
+      agenda.workFor(at.id);
+      record = at.records.make(parts, binding, hash, Row.EMPTY);
+    }
+    agenda.spend(record.fuel());
+    makeRoom(record.length());
+
+    int answered = record.answers() == null ? 0 : RecordEntry.ANSWERED;
+    int start = out.size();
+    boolean isCalled = record.hasCalls();
+    if (isCalled) {
+      record.writeTo(beginEntry(answered | RecordEntry.CALLED), /* withCalls= */ true);
+      isCalled = takeCalls(at, record);
+    }
+    if (!isCalled) {
+      out.truncate(start);
+      record.writeTo(beginEntry(answered), /* withCalls= */ false);
+    }
+    if (answered != 0) {
+      at.countAnswered(record);
+    }
+    lastPlace = queue[INTS * head + PLACE];
+  }
+
+  /**
+   * Queues those of the calls just written that stay on this node. Returns false, having queued
+   * none, if a callee has left the directory, or must be called by its true caller.
+   */
+  private boolean takeCalls(WalkPeer from, SubgoalRecord record) {
+    int firstPlace = places;
+    int firstQueued = tail;
+    int shift = out.size() - record.callsEnd();
+    while (record.nextCall()) {
+      if (!takeCall(from, record.callee(), record.binding(), shift)) {
+        places = firstPlace;
+        tail = firstQueued;
+        return false;
+      }
+      from.countCall(record.callee());
+      places++;
+    }
+    from.countCalled(places - firstPlace);
+    return true;
+  }
+
+  private boolean takeCall(WalkPeer from, int id, Row called, int shift) {
+    WalkPeer callee = from;
+    if (id != from.id) {
+      if (!(attempt.directory.peer(id) instanceof Peer to) || walk.isDirect(to)) {
+        return false;
+      }
+      if (!attempt.isHere(to)) {
+        return true;
+      }
+      callee = walk.open(id);
+      if (callee == null || !callee.isOpen()) {
+        return callee == null; // The origin will call it, and hear that its version is gone.
+      }
+    }
+    if (!visit.isLong() && attempt.reached.add(id, called)) {
+      if (id != from.id) {
+        giveHint(callee, called);
+      }
+      enqueue(callee, BOTH, called.from() + shift, called.to() + shift);
+    }
+    return true;
+  }
+
+  private void giveHint(WalkPeer callee, Row called) {
+    if (paths.mayBeOnChain(callee.id, called)
+        && pathBytes < FULL_REPLY_BYTES
+        && paths.hintForVisit(walk.shape.goal(), callee.peer, called) instanceof byte[] hint) {
+      reserve(COPIES * (HINT_BYTES + hint.length));
+      pathBytes += hint.length;
+      hints.add(hint);
+    }
+  }
+
+  private void enqueue(@Nullable WalkPeer callee, int parts, int from, int to) {
+    if (tail == queuedPeers.length) {
+      int length = Math.max(Workspace.PREFETCH_GROUP, 2 * tail);
+      reserve((long) QUEUED_BYTES * (length - tail));
+      queue = Arrays.copyOf(queue, INTS * length);
+      queuedPeers = Arrays.copyOf(queuedPeers, length);
+    }
+    int at = INTS * tail;
+    queue[at + PLACE] = places;
+    queue[at + PARTS] = parts;
+    queue[at + FROM] = from;
+    queue[at + TO] = to;
+    queuedPeers[tail++] = callee;
+  }
+
+  private Row bindingAt(int queued) {
+    byte[] bytes = queued < listed ? visit.calls() : out.array();
+    return binding.wrap(bytes, queue[INTS * queued + FROM], queue[INTS * queued + TO]);
+  }
+
+  private ByteWriter beginEntry(int flags) {
+    return RecordEntry.begin(out, flags, queue[INTS * head + PLACE] - lastPlace - 1);
+  }
+
+  private void makeRoom(int recordBytes) {
+    int needed = WalkEntry.FRAMING_BYTES + recordBytes;
+    if (out.size() + needed > roomBytes) {
+      int expected = (int) Math.min(fullBytes, (long) USUAL_ENTRY_BYTES * (tail - head));
+      int more = needed + Math.max(roomBytes / 4, Math.min(expected, fullBytes - out.size()));
+      reserve(COPIES * more);
+      roomBytes += more;
+      out.reserve(roomBytes - out.size());
+    }
+  }
+
+  private void reserve(long bytes) {
+    memory.reserve(bytes);
+    reservedBytes += bytes;
+  }
+}
