@@ -281,7 +281,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   }
 
   boolean isEmpty() {
-    return footprint().equals(NOTHING) && memory.heldBytes() == 0;
+    return hasNoTables() && memory.heldBytes() == 0;
+  }
+
+  boolean hasNoTables() {
+    return footprint().equals(NOTHING);
   }
 
   boolean hasTimers() {

@@ -1,5 +1,6 @@
 package org.peerlog.simulation;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.simulation.Scheduler.MILLISECOND;
 import static org.peerlog.simulation.Scheduler.SECOND;
@@ -39,6 +40,9 @@ final class Simulation {
   private static final long TIME_TO_LEARN = 5 * SECOND;
   private static final long TIME_TO_MAP_AGAIN = 30 * SECOND;
   private static final long TIME_FOR_WALKS_TO_END = 120 * SECOND;
+
+  /** For so long, the word that a walk is over waits for the next visit to a node. */
+  private static final long TIME_FOR_ENDS_TO_LEAVE = 10 * SECOND;
 
   private final Dice dice;
   private final Scheduler scheduler;
@@ -488,11 +492,12 @@ final class Simulation {
     // A Finish may have waited for a packet to share, and then have taken a slow link.
     scheduler.runUntil(
         network.latestArrival, () -> network.nodes.stream().allMatch(SimulatedNode::isEmpty));
-    for (SimulatedNode node : network.nodes) {
-      if (!node.isEmpty()) {
-        throw new AssertionError("n" + node.id + " still holds " + node.footprint());
-      }
+    requireOfAll(SimulatedNode::hasNoTables);
+    if (wiretap.visits() > 0) {
+      scheduler.runUntil(scheduler.now() + TIME_FOR_ENDS_TO_LEAVE, () -> false);
+      scheduler.runUntil(network.latestArrival + SECOND, () -> false);
     }
+    requireOfAll(SimulatedNode::isEmpty);
     scheduler.runUntil(scheduler.now() + SECOND, () -> false);
     if (!familiarQueries.isEmpty()) {
       scheduler.runUntil(scheduler.now() + TIME_FOR_WALKS_TO_END, () -> false);
@@ -500,6 +505,14 @@ final class Simulation {
     for (SimulatedNode node : network.nodes) {
       if (node.isEmpty() && node.hasTimers()) {
         throw new AssertionError("n" + node.id + " holds nothing, and yet wants to wake");
+      }
+    }
+  }
+
+  private void requireOfAll(Predicate<SimulatedNode> isFreed) {
+    for (SimulatedNode node : network.nodes) {
+      if (!isFreed.test(node)) {
+        throw new AssertionError("n" + node.id + " still holds " + node.footprint());
       }
     }
   }

@@ -50,7 +50,13 @@ final class EndedQueryLists {
   }
 
   long[] take(int node) {
-    return lists.remove(node) instanceof Held held ? held.queries.toLongArray() : NONE;
+    if (!(lists.remove(node) instanceof Held held)) {
+      return NONE;
+    }
+    if (lists.isEmpty()) {
+      timer.cancel();
+    }
+    return held.queries.toLongArray();
   }
 
   private void sendOld() {
