@@ -1,8 +1,5 @@
 package org.peerlog.simulation;
 
-import org.peerlog.datalog.engine.RecordEntries;
-import org.peerlog.datalog.engine.wire.VisitReply;
-import org.peerlog.datalog.engine.wire.Visit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +10,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.RecordEntries;
 import org.peerlog.datalog.engine.WalkEntries;
 import org.peerlog.datalog.engine.wire.Batch;
 import org.peerlog.datalog.engine.wire.BatchReader;
@@ -21,6 +19,8 @@ import org.peerlog.datalog.engine.wire.CallHeaders;
 import org.peerlog.datalog.engine.wire.Inquiry;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.value.MalformedException;

@@ -1,8 +1,5 @@
 package org.peerlog.simulation;
 
-import org.peerlog.datalog.engine.wire.EndedQueries;
-import org.peerlog.datalog.engine.wire.VisitReply;
-import org.peerlog.datalog.engine.wire.Visit;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -34,12 +31,15 @@ import org.peerlog.datalog.engine.wire.Batch;
 import org.peerlog.datalog.engine.wire.CallHeader;
 import org.peerlog.datalog.engine.wire.Codec;
 import org.peerlog.datalog.engine.wire.CriticalPath;
+import org.peerlog.datalog.engine.wire.EndedQueries;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.ReturnAddress;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.engine.wire.WalkShape;
 import org.peerlog.datalog.plan.Continuation;
@@ -315,7 +315,8 @@ final class Liar {
       return honest;
     }
     VisitReply forged = lie == Lie.HINT ? VisitLies.withHint(honest, falsePath()) : null;
-    if (lie == Lie.FORGE_RECORD && known.callsOfVisits.get(honest.visit()) instanceof Integer asked) {
+    if (lie == Lie.FORGE_RECORD
+        && known.callsOfVisits.get(honest.visit()) instanceof Integer asked) {
       forged =
           VisitLies.withForgedRecord(
               honest, asked, peer -> requireNonNull(directory.peer(peer)).livesOn(node), dice);
@@ -657,7 +658,9 @@ final class Liar {
   /** With the version that the true reply will most likely have. */
   private boolean replyToChecks(Overheard heard) {
     if (heard.message instanceof Visit visit && !visit.checks().isEmpty()) {
-      inject(heard.known.origin, VisitLies.replyToChecks(visit, network.links(), madeUp(1), consortium));
+      inject(
+          heard.known.origin,
+          VisitLies.replyToChecks(visit, network.links(), madeUp(1), consortium));
       return true;
     }
     if (!(heard.message instanceof Message.Bundle bundle) || bundle.letters().isEmpty()) {

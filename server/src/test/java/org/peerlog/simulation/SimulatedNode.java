@@ -1,7 +1,5 @@
 package org.peerlog.simulation;
 
-import java.util.function.IntPredicate;
-import org.peerlog.datalog.engine.wire.Visit;
 import static org.peerlog.simulation.Scheduler.MILLISECOND;
 
 import java.util.ArrayList;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.Engine;
@@ -20,6 +19,7 @@ import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.plan.compiler.Planner;

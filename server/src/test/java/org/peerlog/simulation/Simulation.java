@@ -1,6 +1,5 @@
 package org.peerlog.simulation;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.simulation.Scheduler.MILLISECOND;
 import static org.peerlog.simulation.Scheduler.SECOND;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;

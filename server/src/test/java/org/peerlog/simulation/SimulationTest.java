@@ -132,7 +132,7 @@ class SimulationTest {
             "started below a negation or aggregate",
             "started in a traced call",
             "started with a continuation",
-"had links checked in visits")) {
+            "had links checked in visits")) {
       assertThat(coverage.counts()).containsKey("paths: complete queries that " + met);
     }
     for (Liar.Lie lie : Liar.Lie.ABOUT_PATHS) {

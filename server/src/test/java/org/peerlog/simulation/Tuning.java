@@ -36,7 +36,7 @@ record Tuning(
                 (int) dice.magnitude(1, usual.inlineFuel()),
                 // Work takes no time here, so either all askers are heavy or none is.
                 sealedBatches.chance(0.3) ? 0 : usual.heavyMillis(),
- sealedBatches.chance(0.4) ? 0 : usual.longWalkMillis());
+                sealedBatches.chance(0.4) ? 0 : usual.longWalkMillis());
     return new Tuning(
         limits,
         memory,

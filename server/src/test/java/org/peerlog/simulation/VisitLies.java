@@ -105,6 +105,15 @@ final class VisitLies {
 
   private static VisitReply reply(Visit to, Row records, VisitReply.Paths paths) {
     return new VisitReply(
-        to.query(), to.attempt(), to.id(), CriticalPath.START, 1, List.of(), List.of(), 0, records, paths);
+        to.query(),
+        to.attempt(),
+        to.id(),
+        CriticalPath.START,
+        1,
+        List.of(),
+        List.of(),
+        0,
+        records,
+        paths);
   }
 }

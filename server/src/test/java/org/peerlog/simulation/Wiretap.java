@@ -1,9 +1,5 @@
 package org.peerlog.simulation;
 
-import org.peerlog.datalog.engine.WalkEntries;
-import org.peerlog.datalog.engine.RecordEntries;
-import org.peerlog.datalog.engine.wire.VisitReply;
-import org.peerlog.datalog.engine.wire.Visit;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -14,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.RecordEntries;
+import org.peerlog.datalog.engine.WalkEntries;
 import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.wire.Batch;
 import org.peerlog.datalog.engine.wire.BatchReader;
@@ -24,6 +22,8 @@ import org.peerlog.datalog.engine.wire.Inquiry;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
@@ -64,7 +64,8 @@ final class Wiretap {
       boolean first = message instanceof Visit || ofAttempt.remove(this);
       if (message instanceof VisitReply reply) {
         ofAttempt.removeIf(
-            each -> each.to == from && each.message instanceof Visit it && it.id() == reply.visit());
+            each ->
+                each.to == from && each.message instanceof Visit it && it.id() == reply.visit());
       }
       if (message instanceof Message.Bundle bundle) {
         for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
@@ -95,9 +96,15 @@ final class Wiretap {
                     .toList()
                     .toString();
             case Visit visit ->
-                "%d %s checks %s".formatted(visit.id(), WalkEntries.read(visit.calls()), visit.checks());
+                "%d %s checks %s"
+                    .formatted(visit.id(), WalkEntries.read(visit.calls()), visit.checks());
             case VisitReply reply ->
-                "%d %s %s %s".formatted(reply.visit(), RecordEntries.read(reply.records()), reply.peers(), reply.failures());
+                "%d %s %s %s"
+                    .formatted(
+                        reply.visit(),
+                        RecordEntries.read(reply.records()),
+                        reply.peers(),
+                        reply.failures());
             default -> message.toString();
           };
       return "n%d>n%d %x/%x %s %s"

@@ -1,8 +1,5 @@
 package org.peerlog.datalog.engine;
 
-import org.peerlog.datalog.engine.wire.VisitReply;
-import org.peerlog.datalog.engine.path.Hints;
-import org.peerlog.datalog.engine.api.EngineLimits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
@@ -16,6 +13,7 @@ import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.origin.CoordinatorContext;
@@ -23,6 +21,7 @@ import org.peerlog.datalog.engine.origin.NodeHealth;
 import org.peerlog.datalog.engine.origin.PullPolicy;
 import org.peerlog.datalog.engine.origin.QueryCoordinator;
 import org.peerlog.datalog.engine.origin.Readings;
+import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.schedule.Scheduler;
 import org.peerlog.datalog.engine.schedule.SiteScheduler;
 import org.peerlog.datalog.engine.schedule.TimerQueue;
@@ -331,7 +330,11 @@ public final class Engine {
         applyInTurn(node, report, Math.max(bytes, entries), to -> to.receive(node, report, bytes));
       }
       case VisitReply reply ->
-          applyInTurn(node, reply, Math.max(bytes, reply.records().length()), to -> to.receive(node, reply, bytes));
+          applyInTurn(
+              node,
+              reply,
+              Math.max(bytes, reply.records().length()),
+              to -> to.receive(node, reply, bytes));
       case Message.Overloaded news ->
           toCoordinator(node, news, coordinator -> coordinator.starvedAt(node));
       case Message.LeaseDue due ->
@@ -347,7 +350,8 @@ public final class Engine {
   /**
    * @param bytes what the message holds, which is more than its frame if that was compressed
    */
-  private void applyInTurn(int node, Message message, int bytes, Consumer<QueryCoordinator> action) {
+  private void applyInTurn(
+      int node, Message message, int bytes, Consumer<QueryCoordinator> action) {
     Runnable apply = () -> toCoordinator(node, message, action);
     if (node == context.node() || !sites.defer(node, message, bytes, apply)) {
       apply.run();

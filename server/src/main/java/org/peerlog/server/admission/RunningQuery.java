@@ -1,6 +1,5 @@
 package org.peerlog.server.admission;
 
-import org.peerlog.datalog.value.RowBlock;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -20,6 +19,7 @@ import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.api.Wait;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.RowBlock;
 
 /** Stands between one query's client and its engine, and tells admission what it has met. */
 final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListener {

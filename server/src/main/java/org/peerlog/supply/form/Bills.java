@@ -1,15 +1,8 @@
 package org.peerlog.supply.form;
 
-import org.peerlog.datalog.engine.collection.RowBatch;
-import org.peerlog.datalog.engine.collection.RowSet;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -19,6 +12,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.Chains;
 import org.peerlog.datalog.engine.collection.Ints;
+import org.peerlog.datalog.engine.collection.RowBatch;
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Row;
@@ -111,7 +106,8 @@ final class Bills {
     assemblies.set(use, assembly);
     if (nextLikely < likely.size()) {
       int part = likely.getInt(nextLikely++);
-      if (parts.row(part, view).length() == supplier - line.from() && view.isAt(bytes, line.from())) {
+      if (parts.row(part, view).length() == supplier - line.from()
+          && view.isAt(bytes, line.from())) {
         setComponent(use, assembly, part);
         return;
       }

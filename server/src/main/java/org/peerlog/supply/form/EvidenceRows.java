@@ -1,14 +1,13 @@
 package org.peerlog.supply.form;
 
-import org.peerlog.datalog.engine.collection.Longs;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.Chains;
 import org.peerlog.datalog.engine.collection.Ints;
+import org.peerlog.datalog.engine.collection.Longs;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;

@@ -2,8 +2,6 @@ package org.peerlog.supply.form;
 
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.form.Reason.Fault;
 

@@ -1,7 +1,6 @@
 package org.peerlog.supply.form;
 
 import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package org.peerlog.supply.form;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.engine.api.KeyedRows;
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 

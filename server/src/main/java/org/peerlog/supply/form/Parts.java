@@ -5,9 +5,7 @@ import java.util.stream.IntStream;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.ByteReader;
-import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
-import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
 
 /**

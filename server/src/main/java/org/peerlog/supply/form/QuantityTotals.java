@@ -1,6 +1,5 @@
 package org.peerlog.supply.form;
 
-import org.peerlog.datalog.engine.collection.RowBatch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -26,6 +25,7 @@ import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.collection.Chains;
 import org.peerlog.datalog.engine.collection.Ints;
+import org.peerlog.datalog.engine.collection.RowBatch;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Numeric;

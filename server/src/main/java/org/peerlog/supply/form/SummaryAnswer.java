@@ -1,9 +1,8 @@
 package org.peerlog.supply.form;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.peerlog.datalog.engine.collection.RowSet;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -16,6 +15,7 @@ import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.api.Wait;
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.value.ByteWriter;

@@ -1,15 +1,12 @@
 package org.peerlog.datalog.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.peerlog.datalog.engine.collection.RowSet;
-import org.peerlog.datalog.memory.MemoryBudget;
-import org.peerlog.datalog.fairness.Asker;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.KeyedRows;
+import org.peerlog.datalog.engine.collection.RowSet;
+import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.value.Row;
 
 /** Takes any query's rows by their first two columns, and gives them whole to a listener. */

@@ -119,9 +119,7 @@ public final class RelayBenchmark implements Snapshots {
 
   private RelayBenchmark(int nodes) {
     directory = EngineBenchmark.directoryOf(nodes);
-    directory
-        .peers()
-        .forEach(peer -> programs.add(Program.parse(rulesOf(peer) + MODES)));
+    directory.peers().forEach(peer -> programs.add(Program.parse(rulesOf(peer) + MODES)));
     IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
@@ -136,7 +134,12 @@ public final class RelayBenchmark implements Snapshots {
     Practice own = WORLD.practice(peer.id());
     String certifier = HAS_CERTIFIERS ? own.certifier() : null;
     return new Practice(
-            own.substitutes(), own.routing(), own.standards(), own.waivers(), certifier, own.certifies())
+            own.substitutes(),
+            own.routing(),
+            own.standards(),
+            own.waivers(),
+            certifier,
+            own.certifies())
         .rules();
   }
 

@@ -11,6 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 
 /**
@@ -175,6 +177,12 @@ class WalkLimitsTest {
   }
 
   private Message counted(Message message) {
+    if (message instanceof VisitReply reply && reply.peers().getFirst().peer() == 2) {
+      for (var entry = new RecordEntry(reply.records(), 1); entry.next(); ) {
+        reported[WalkEntry.CALLED] += entry.has(RecordEntry.CALLED) ? 1 : 0;
+        reported[WalkEntry.ANSWERED] += entry.has(RecordEntry.ANSWERED) ? 1 : 0;
+      }
+    }
     if (message instanceof Message.Report report) {
       for (Message.Visited visited : report.visited()) {
         for (WalkEntries.Entry entry : WalkEntries.read(visited.entries())) {

@@ -140,7 +140,8 @@ class RecordedFramesTest {
 
   private static void describe(Message message, Fields fields) {
     fields.add("", message);
-    fields.add("type", message.getClass().getSimpleName());
+    // The recordings of versions 17 and 18 have the name that TableCalls had then.
+    fields.add("type", message.getClass().getSimpleName().replace("TableCalls", "Visit"));
     if (message instanceof Message.Opening opening && opening.terms().length > 0) {
       fields.add("terms", Terms.decode(opening.terms()));
     }

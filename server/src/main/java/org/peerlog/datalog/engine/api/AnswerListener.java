@@ -1,10 +1,10 @@
 package org.peerlog.datalog.engine.api;
 
-import org.peerlog.datalog.value.RowBlock;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.RowBlock;
 
 /**
  * Hears one query's answer: any number of row batches, then one verdict. Called on the query's

@@ -25,8 +25,23 @@ public record EngineLimits(
     int longWalkMillis) {
   private static final int USUAL_LONG_WALK_MILLIS = 120_000;
 
-  public EngineLimits(int sliceFuel, int flushFuel, int batchBytes, int sealedBatchBytes, int fewNodes, int inlineFuel, int heavyMillis) {
-    this(sliceFuel, flushFuel, batchBytes, sealedBatchBytes, fewNodes, inlineFuel, heavyMillis, USUAL_LONG_WALK_MILLIS);
+  public EngineLimits(
+      int sliceFuel,
+      int flushFuel,
+      int batchBytes,
+      int sealedBatchBytes,
+      int fewNodes,
+      int inlineFuel,
+      int heavyMillis) {
+    this(
+        sliceFuel,
+        flushFuel,
+        batchBytes,
+        sealedBatchBytes,
+        fewNodes,
+        inlineFuel,
+        heavyMillis,
+        USUAL_LONG_WALK_MILLIS);
   }
 
   public static EngineLimits usual(int fewNodes) {

@@ -2,7 +2,6 @@ package org.peerlog.datalog.engine.api;
 
 import java.time.Duration;
 import java.util.concurrent.CompletionStage;
-import org.peerlog.datalog.value.RowBlock;
 
 /** Where a node takes questions. Any thread may call; nothing blocks. */
 public interface Queries {

@@ -1,15 +1,12 @@
 package org.peerlog.datalog.engine.origin;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.ArrayList;
-import org.peerlog.datalog.engine.wire.VisitReply;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.datalog.engine.origin.AwaitedPeers.ANY_PEER;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,23 +15,19 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.AnswerListener;
-import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.path.PathRelay;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.CriticalPath;
-import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Pulling;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.memory.MemoryAccount;
-import org.peerlog.datalog.value.MalformedException;
-import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 
 /**
@@ -89,11 +82,7 @@ final class Attempt {
 
   /** What all the attempts of a query share. */
   record Shared(
-      long query,
-      long deadline,
-      MemoryAccount memory,
-      ResultCollector results,
-      Blame blame) {}
+      long query, long deadline, MemoryAccount memory, ResultCollector results, Blame blame) {}
 
   Attempt(CoordinatorContext context, Shared shared, Terms terms, @Nullable WalkSubgoals subgoals) {
     this.context = context;
@@ -114,7 +103,8 @@ final class Attempt {
     this.directory = context.directory();
     this.paths = new PathRelay(route, directory);
     this.startedAt = context.nowMillis();
-    this.probes = new StallProbes(context, () -> withVisits(ledger.sample()), deadline, this::check);
+    this.probes =
+        new StallProbes(context, () -> withVisits(ledger.sample()), deadline, this::check);
   }
 
   void start(Question question, Pinning pinning) {
@@ -127,9 +117,7 @@ final class Attempt {
         subgoals == null ? null : this::startWalk);
     for (int node : pins.keySet()) {
       nodes.add(node);
-      send(
-          node,
-          new Message.VersionPins(query, id, terms, millisLeft, pins.get(node)));
+      send(node, new Message.VersionPins(query, id, terms, millisLeft, pins.get(node)));
     }
   }
 
@@ -353,7 +341,8 @@ final class Attempt {
    */
   Collection<Debt> awaited(boolean isForVerdict) {
     var awaited = new AwaitedPeers(context);
-    for (Ledger.Outstanding each : withVisits(isForVerdict ? ledger.outstanding() : ledger.sample())) {
+    for (Ledger.Outstanding each :
+        withVisits(isForVerdict ? ledger.outstanding() : ledger.sample())) {
       awaited.addReceivers(each, isVisit(each), peer -> witnessOf(each, peer));
     }
     awaited.addPeersOfWholeNodes(heardFrom);
@@ -467,7 +456,10 @@ final class Attempt {
   /** Of the coordinator's own messages, only the walk's and the first are for particular peers. */
   private boolean isVisit(Ledger.Outstanding each) {
     long number = each.message().id() - firstId;
-    return each.sender() == context.node() && number != 0 && number >= -1 && number < nextId - firstId;
+    return each.sender() == context.node()
+        && number != 0
+        && number >= -1
+        && number < nextId - firstId;
   }
 
   private int witnessOf(Ledger.Outstanding each, int peer) {

@@ -1,12 +1,10 @@
 package org.peerlog.datalog.engine.origin;
 
-import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.path.WalkPaths;
 import org.peerlog.datalog.engine.table.WalkStart;
@@ -68,7 +66,15 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
                 attempt.startedAt + narrowMillis,
                 shared.deadline(),
                 context.limits()));
-    records = new PulledWalk(start, subgoals, directory, attempt.route, shared.memory(), shared.results().rows(), this);
+    records =
+        new PulledWalk(
+            start,
+            subgoals,
+            directory,
+            attempt.route,
+            shared.memory(),
+            shared.results().rows(),
+            this);
   }
 
   /** See {@link PulledWalk#visitUntaken}. */

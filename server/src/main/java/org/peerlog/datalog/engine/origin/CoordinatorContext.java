@@ -1,12 +1,12 @@
 package org.peerlog.datalog.engine.origin;
 
-import org.peerlog.datalog.engine.path.Hints;
-import org.peerlog.datalog.engine.api.EngineLimits;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;

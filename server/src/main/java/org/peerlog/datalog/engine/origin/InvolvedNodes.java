@@ -1,9 +1,9 @@
 package org.peerlog.datalog.engine.origin;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import org.peerlog.datalog.engine.wire.Message;
 
@@ -99,7 +99,6 @@ final class InvolvedNodes {
 
   /** Whether that node may have checked a link at an earlier version, and have forgotten it. */
   boolean followsLostCheck(int node, long lossMillis, long now) {
-    return checkedAt.containsKey(node)
-        && TriedRoutes.isSince(checkedAt.get(node), lossMillis, now);
+    return checkedAt.containsKey(node) && TriedRoutes.isSince(checkedAt.get(node), lossMillis, now);
   }
 }

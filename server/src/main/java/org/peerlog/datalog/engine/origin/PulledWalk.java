@@ -1,29 +1,27 @@
 package org.peerlog.datalog.engine.origin;
 
-import org.peerlog.datalog.value.SizeLimits;
-import org.peerlog.datalog.engine.wire.RecordEntry;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.datalog.value.Invariants.check;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.memory.MemoryAccount;
-import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.SizeLimits;
 
 /**
- * One attempt's part of a pulled walk, at the origin. It reads the records of replies and
- * what sites report, makes rows of their answers, and lists each new subgoal for a visit to its node. See journal/pulled-walks.md.
+ * One attempt's part of a pulled walk, at the origin. It reads the records of replies and what
+ * sites report, makes rows of their answers, and lists each new subgoal for a visit to its node.
+ * See journal/pulled-walks.md.
  *
  * <p>Invariant: any node that the walk has reached may name a subgoal, as it could by changing its
  * own facts. But only the node that the route gives for a peer can answer for it, or say that it
@@ -110,7 +108,8 @@ final class PulledWalk {
     this.rows = new WalkRows(start, memory, sent, listener::batchForTables);
     this.listener = listener;
     this.needsEveryOwnRow = sent.needsEveryOwnRow();
-    isOfOtherShape = !subgoals.startAttempt(shape, start.shape().bindingWidth(), rows.keys, directory);
+    isOfOtherShape =
+        !subgoals.startAttempt(shape, start.shape().bindingWidth(), rows.keys, directory);
     isAbandoned = isOfOtherShape;
   }
 

@@ -1,12 +1,11 @@
 package org.peerlog.datalog.engine.origin;
 
-import java.util.function.Predicate;
-import org.peerlog.datalog.engine.wire.VisitReply;
 import static org.peerlog.datalog.value.Invariants.check;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,7 @@ import org.peerlog.datalog.engine.origin.CoordinatorState.Running;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;
 
@@ -32,9 +32,9 @@ import org.peerlog.datalog.memory.MemoryLimitException;
  * reads the same versions from other copies and sends no row twice. {@link CoordinatorState} lists
  * the states. After each event, the engine asks {@link #wakesAt} when to call {@link #wake}.
  *
- * <p>Invariant: the verdict is complete only when one attempt is settled with nothing
- * missing, and that attempt has found every row that was sent. Otherwise a member could end an
- * attempt when half of what another says about a subgoal had come, and leave that out of the next.
+ * <p>Invariant: the verdict is complete only when one attempt is settled with nothing missing, and
+ * that attempt has found every row that was sent. Otherwise a member could end an attempt when half
+ * of what another says about a subgoal had come, and leave that out of the next.
  */
 public final class QueryCoordinator {
   private static final long POLL_MILLIS = 200;

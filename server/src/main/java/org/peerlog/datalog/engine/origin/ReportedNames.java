@@ -1,8 +1,8 @@
 package org.peerlog.datalog.engine.origin;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.FaultCause;

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
-import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.wire.CriticalPath;
@@ -92,7 +91,8 @@ final class ResultCollector {
     @Nullable Long of(int peer, long version);
   }
 
-  ResultCollector(MemoryAccount memory, AnswerListener listener, Doubts doubts, NamedEpochs namedEpochs) {
+  ResultCollector(
+      MemoryAccount memory, AnswerListener listener, Doubts doubts, NamedEpochs namedEpochs) {
     this.namedEpochs = namedEpochs;
     this.doubts = doubts;
     this.memory = memory;
@@ -101,8 +101,8 @@ final class ResultCollector {
   }
 
   /**
-   * Returns false if a report or a reply rests on another version or history of a peer than earlier ones
-   * did, or than an earlier attempt may have read unheard.
+   * Returns false if a report or a reply rests on another version or history of a peer than earlier
+   * ones did, or than an earlier attempt may have read unheard.
    */
   boolean add(int node, List<Message.PeerWork> peers, Directory directory) {
     for (Message.PeerWork work : peers) {

@@ -1,7 +1,5 @@
 package org.peerlog.datalog.engine.origin;
 
-import org.peerlog.datalog.value.SizeLimits;
-import org.peerlog.datalog.memory.MemoryLimitException;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,10 +11,12 @@ import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.collection.Longs;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.RowBlock;
 import org.peerlog.datalog.value.SecretSeed;
+import org.peerlog.datalog.value.SizeLimits;
 
 /**
  * Gives each row of an answer to the listener once, over all attempts. Most rows of a walk are some

@@ -1,11 +1,11 @@
 package org.peerlog.datalog.engine.origin;
 
-import java.util.function.Supplier;
-import java.util.Collection;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.peerlog.datalog.directory.Peer;
 
 /** Looks for the silent fault behind an attempt that, or a part of which, stands still. */
@@ -36,7 +36,11 @@ final class StallProbes {
    * @param awaited a sample of the ledger's messages, and the visits that are out
    * @param sendCheck tells a node's site to probe the links that it has used
    */
-  StallProbes(CoordinatorContext context, Supplier<Collection<Ledger.Outstanding>> awaited, long deadline, IntConsumer sendCheck) {
+  StallProbes(
+      CoordinatorContext context,
+      Supplier<Collection<Ledger.Outstanding>> awaited,
+      long deadline,
+      IntConsumer sendCheck) {
     this.context = context;
     this.awaited = awaited;
     this.deadline = deadline;

@@ -1,19 +1,18 @@
 package org.peerlog.datalog.engine.origin;
 
-import org.peerlog.datalog.engine.api.EngineLimits;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.Visit;
-import org.peerlog.datalog.value.Row;
 
 /**
  * Holds what one attempt's walk has for each node, and decides when that leaves. See
@@ -83,7 +82,11 @@ final class VisitQueues {
    *     those call joins what waits for the others, so there are more rounds, but fewer frames.
    */
   record Pace(
-      int originNode, boolean isNetworkSlow, long narrowUntil, long deadline, EngineLimits limits) {}
+      int originNode,
+      boolean isNetworkSlow,
+      long narrowUntil,
+      long deadline,
+      EngineLimits limits) {}
 
   record Out(int node, SentCalls calls) {}
 
@@ -95,7 +98,12 @@ final class VisitQueues {
     boolean isCongested(int node);
 
     void visit(
-        int node, int id, SentCalls calls, List<Visit.Check> checks, CriticalPath path, boolean isLong);
+        int node,
+        int id,
+        SentCalls calls,
+        List<Visit.Check> checks,
+        CriticalPath path,
+        boolean isLong);
 
     void callTables(int node, SentCalls calls, CriticalPath path);
   }
@@ -195,7 +203,10 @@ final class VisitQueues {
   }
 
   long memoryBytes() {
-    return QUEUED_CALL_BYTES * callsQueued + outBytes + (long) LANE_BYTES * lanes.size() + (long) CHECK_BYTES * checksQueued;
+    return QUEUED_CALL_BYTES * callsQueued
+        + outBytes
+        + (long) LANE_BYTES * lanes.size()
+        + (long) CHECK_BYTES * checksQueued;
   }
 
   /** When to call {@link #sendDue}, or {@link Long#MAX_VALUE} if there is nothing to send. */
@@ -240,7 +251,8 @@ final class VisitQueues {
   }
 
   private boolean isLong(long now) {
-    return callsAdded > (long) LARGE_WALK_VISITS * fullCalls && pace.deadline - now > pace.limits.longWalkMillis();
+    return callsAdded > (long) LARGE_WALK_VISITS * fullCalls
+        && pace.deadline - now > pace.limits.longWalkMillis();
   }
 
   private Lane laneOf(int node, CriticalPath path) {

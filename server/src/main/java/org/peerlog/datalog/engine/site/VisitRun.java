@@ -31,6 +31,9 @@ import org.peerlog.datalog.value.Row;
 final class VisitRun {
   private static final int BOTH = WalkEntry.CALL | WalkEntry.OFFER;
 
+  /** Beside the parts of a subgoal that its own peer has called. */
+  private static final int IS_OWN_CALL = 4;
+
   /** A larger reply could not be compressed, and would keep the origin waiting for its start. */
   private static final int FULL_REPLY_BYTES = 240 << 10;
 
@@ -188,7 +191,7 @@ final class VisitRun {
         count = i - head;
         break;
       }
-      group.add(at.records, queue[INTS * i + PARTS], bindingAt(i));
+      group.add(at.records, queue[INTS * i + PARTS] & BOTH, bindingAt(i));
     }
     if (count == 0) {
       decline();
@@ -222,7 +225,7 @@ final class VisitRun {
   }
 
   private void run(WalkPeer at, long hash) {
-    int parts = queue[INTS * head + PARTS];
+    int parts = queue[INTS * head + PARTS] & BOTH;
     SubgoalRecord record = at.records.remembered(parts, bindingAt(head), hash, Row.EMPTY);
     if (record == null) {
       agenda.workFor(at.id);
@@ -265,7 +268,7 @@ final class VisitRun {
       from.countCall(record.callee());
       places++;
     }
-    from.countCalled(places - firstPlace);
+    from.countCalled(places - firstPlace, (queue[INTS * head + PARTS] & IS_OWN_CALL) == 0);
     return true;
   }
 
@@ -287,7 +290,11 @@ final class VisitRun {
       if (id != from.id) {
         giveHint(callee, called);
       }
-      enqueue(callee, BOTH, called.from() + shift, called.to() + shift);
+      enqueue(
+          callee,
+          id == from.id ? BOTH | IS_OWN_CALL : BOTH,
+          called.from() + shift,
+          called.to() + shift);
     }
     return true;
   }

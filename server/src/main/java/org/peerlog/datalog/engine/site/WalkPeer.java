@@ -56,10 +56,16 @@ final class WalkPeer {
     }
   }
 
-  /** Counts a subgoal whose record leaves with so many calls. */
-  void countCalled(int count) {
-    requireNonNull(calls).addBinding();
-    calls.addTuples(count);
+  /**
+   * Counts a subgoal whose record leaves with so many calls.
+   *
+   * @param wasAsked false if this peer has called it itself
+   */
+  void countCalled(int count, boolean wasAsked) {
+    requireNonNull(calls).addTuples(count);
+    if (wasAsked) {
+      calls.addBinding();
+    }
   }
 
   /** Counts a subgoal whose record leaves with its answers. */

@@ -227,7 +227,7 @@ final class WalkTables {
       for (record.rewind(); record.nextCall(); at.countCall(record.callee())) {
         walk.reply.add(BOTH, record.callee(), record.binding());
       }
-      at.countCalled(count);
+      at.countCalled(count, /* wasAsked= */ true);
       return true;
     }
 

@@ -2,18 +2,13 @@ package org.peerlog.datalog.engine.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.Message;
-import org.peerlog.datalog.value.Row;
-import org.peerlog.datalog.value.Value;
 
 class BatchRelayTest {
   private static final long AT_ONCE = Long.MIN_VALUE;

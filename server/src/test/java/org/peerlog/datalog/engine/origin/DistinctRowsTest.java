@@ -8,8 +8,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
@@ -31,7 +29,8 @@ class DistinctRowsTest {
         boolean hasHugeRows = batch > 1000 && batch % 500 == 0;
         List<Row> rows =
             Stream.generate(() -> row(hasHugeRows)).limit(hasHugeRows ? 5 : 100).toList();
-        assertThat(distinct.addAll(rows, false)).isEqualTo(rows.stream().filter(seen::add).toList());
+        assertThat(distinct.addAll(rows, false))
+            .isEqualTo(rows.stream().filter(seen::add).toList());
       }
       assertThat(seen).hasSizeBetween(100_000, 250_000);
     }

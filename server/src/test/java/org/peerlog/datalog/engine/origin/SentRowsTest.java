@@ -87,7 +87,8 @@ class SentRowsTest {
         Row key = Row.of(Value.of("part " + random.nextInt(names)), Value.of("b"));
         Row rest = Row.of(Value.of("x".repeat(random.nextInt(3) * 70)));
         int way = random.nextInt(keys == null ? 2 : 6);
-        Row row = (way == 0 && kind.length() > 0 ? Row.of(Value.of(2)) : kind).concat(key).concat(rest);
+        Row row =
+            (way == 0 && kind.length() > 0 ? Row.of(Value.of(2)) : kind).concat(key).concat(rest);
         if (keys == null
             || way < 3
             || !sent.addByKey(RowSet.numberOf(keys.add(0, key)), rest, new IntArrayList())) {
@@ -96,7 +97,8 @@ class SentRowsTest {
         all.add(row);
         (way >= 2 ? ofWalk : ofAttempt).add(row);
         if (steps < 1000 || step % 20_000 == 0) {
-          boolean hasAll = all.stream().allMatch(each -> ofWalk.contains(each) || ofAttempt.contains(each));
+          boolean hasAll =
+              all.stream().allMatch(each -> ofWalk.contains(each) || ofAttempt.contains(each));
           assertThat(sent.areAllOfThisAttempt()).as("seed %d", seed).isEqualTo(hasAll);
           complete += hasAll ? 1 : 0;
         }

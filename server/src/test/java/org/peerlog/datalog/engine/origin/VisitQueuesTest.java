@@ -48,7 +48,9 @@ class VisitQueuesTest implements VisitQueues.Sender {
     var directory =
         new Directory(
             1,
-            IntStream.range(0, NODES).mapToObj(id -> new NodeAddress(id, "n" + id, "", 0, "")).toList(),
+            IntStream.range(0, NODES)
+                .mapToObj(id -> new NodeAddress(id, "n" + id, "", 0, ""))
+                .toList(),
             IntStream.range(0, NODES)
                 .mapToObj(id -> new Peer(id, Value.of("p" + id), id, (id + 1) % NODES))
                 .toList());
@@ -236,7 +238,12 @@ class VisitQueuesTest implements VisitQueues.Sender {
 
   @Override
   public void visit(
-      int node, int id, SentCalls calls, List<Visit.Check> checks, CriticalPath path, boolean isLong) {
+      int node,
+      int id,
+      SentCalls calls,
+      List<Visit.Check> checks,
+      CriticalPath path,
+      boolean isLong) {
     sent.add(new Sent(node, id, calls, checks.size(), isLong));
   }
 

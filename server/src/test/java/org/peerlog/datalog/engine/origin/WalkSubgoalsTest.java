@@ -1,16 +1,16 @@
 package org.peerlog.datalog.engine.origin;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.peerlog.datalog.engine.collection.RowSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.HashMap;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryAccount;

@@ -1,13 +1,13 @@
 package org.peerlog.datalog.engine.path;
 
-import org.peerlog.datalog.engine.wire.VisitReply;
-import org.peerlog.datalog.engine.wire.Visit;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.peerlog.datalog.engine.wire.ReturnAddress;
 import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 
