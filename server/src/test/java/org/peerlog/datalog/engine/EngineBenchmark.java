@@ -162,7 +162,7 @@ public final class EngineBenchmark implements Snapshots {
         Query.parse(ask.text(WORLD), rules, ask.form().needsOwner()),
         Map.of(),
         Dates.TODAY,
-        Duration.ofHours(1));
+        Duration.ofSeconds(100));
   }
 
   private void ask(Question question) {

@@ -1,5 +1,8 @@
 package org.peerlog.datalog.engine;
 
+import org.peerlog.datalog.value.ByteWriter;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.peerlog.datalog.engine.wire.RecordEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.datalog.engine.Forms.RULES;
 import static org.peerlog.datalog.engine.Forms.assembly;
@@ -68,17 +71,71 @@ class ForgedDossierTest {
     assertThat(result.rows().toString()).containsPattern("valve from d(, which| was not reached)");
   }
 
+  @ParameterizedTest
+  @MethodSource("audits")
+  void aRecordThatASupplierGivesForAnothersPartIsNotTaken(String form, boolean isSparse) {
+    Forms.Result honest = askInVisits(form, isSparse, records -> records);
+    var isFirst = new AtomicBoolean(true);
+    Row passing = new ByteWriter(64).putRow(PASSING).asRow();
+    var valve =
+        new RecordEntries.Entry(RecordEntry.CALLED | RecordEntry.ANSWERED, 1, passing, List.of());
+
+    Forms.Result forged =
+        askInVisits(
+            form,
+            isSparse,
+            records -> isFirst.getAndSet(false) ? List.of(records.getFirst(), valve) : records);
+
+    assertThat(forged.missing()).isEmpty();
+    assertThat(forged.rows()).containsExactlyInAnyOrderElementsOf(honest.rows());
+  }
+
+  @ParameterizedTest
+  @MethodSource("audits")
+  void aLineWhoseCallIsLeftOutOfItsRecordIsNoticed(String form, boolean isSparse) {
+    Forms.Result result =
+        askInVisits(
+            form,
+            isSparse,
+            records ->
+                records.stream()
+                    .map(it -> new RecordEntries.Entry(it.flags(), it.place(), it.answers(), List.of()))
+                    .toList());
+    assertThat(result.rows().toString()).containsPattern("valve from d(, which| was not reached)");
+  }
+
+  private Forms.Result askInVisits(
+      String form, boolean isSparse, UnaryOperator<List<RecordEntries.Entry>> lie) {
+    Forms forms = consortium(isSparse);
+    forms.peers.tamper(
+        RecordEntries.editing(
+            1,
+            records -> {
+              alteredReplies++;
+              return lie.apply(records);
+            }));
+    return ask(forms, form);
+  }
+
+  /** With the entries of reports, as between nodes of an older release. */
   private Forms.Result ask(String form, boolean isSparse, UnaryOperator<List<Entry>> lie) {
+    Forms forms = consortium(isSparse);
+    forms.peers.withoutVisits().tamper(message -> altered(message, lie));
+    return ask(forms, form);
+  }
+
+  private static Forms consortium(boolean isSparse) {
     String valve = assembly("valve", "spring", "c");
-    var forms =
-        new Forms(
+    return new Forms(
             assembly("wing", "gearbox", "b"),
             assembly("gearbox", "valve", "d"),
             RULES + "part(spring). raw(spring).",
             isSparse
                 ? valve.replace("source, component,", "source,") + ".export component to a."
                 : valve);
-    forms.peers.tamper(message -> altered(message, lie));
+  }
+
+  private Forms.Result ask(Forms forms, String form) {
     alteredReplies = 0;
     List<String> words = List.of(form.split(" ", -1));
     Forms.Result result =
@@ -87,11 +144,7 @@ class ForgedDossierTest {
     return result;
   }
 
-  /** Visits are made wide, so that no site forwards a call by itself. */
   private Message altered(Message message, UnaryOperator<List<Entry>> lie) {
-    if (message instanceof Message.TableCalls visit) {
-      return PulledWalkTest.widened(visit);
-    }
     if (!(message instanceof Message.Report report
         && report.peers().stream().anyMatch(each -> each.peer() == 1))) {
       return message;

@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine;
 
+import org.peerlog.datalog.release.Release;
+import org.peerlog.datalog.engine.wire.Visit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -109,6 +111,8 @@ final class Peers {
   private final Map<Integer, Hints> hints = new HashMap<>();
   private boolean originLacksNewcomer;
   private final Map<Integer, Integer> busyPercents = new HashMap<>();
+
+  private int wireVersion = Release.CURRENT.wire().newest();
 
   private record Delivery(int to, Runnable action) {}
 
@@ -320,6 +324,12 @@ final class Peers {
   }
 
   /** Small batches may then travel by way of the origin. */
+  /** All a walk's calls then go to tables, and its entries come in reports. */
+  Peers withoutVisits() {
+    wireVersion = Visit.FIRST_WIRE_VERSION - 1;
+    return this;
+  }
+
   Peers withSeals() {
     hasSeals = true;
     return this;
@@ -782,6 +792,11 @@ final class Peers {
     @Override
     public boolean isCongested(int other) {
       return isCongested.test(other);
+    }
+
+    @Override
+    public int wireVersion(int other) {
+      return wireVersion;
     }
 
     @Override

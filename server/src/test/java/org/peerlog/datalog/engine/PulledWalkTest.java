@@ -1,5 +1,8 @@
 package org.peerlog.datalog.engine;
 
+import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.engine.wire.Visit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,7 +23,7 @@ import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 
-/** The origin's half of a walk. Peer b buys from so many that its calls go by way of the origin. */
+/** The origin's half of a walk. Tests that edit entries have the nodes speak as an older release does. */
 class PulledWalkTest {
   private static final String RULES =
       """
@@ -39,14 +42,12 @@ class PulledWalkTest {
   @Test
   void aPartThatSeveralBuyersNameIsVisitedOnce() {
     Peers peers = consortium(OPEN);
-
-    // As in a round of many nodes, where no site forwards a call itself.
-    peers.tamper(
-        message -> note(message instanceof Message.TableCalls visit ? widened(visit) : message));
+    peers.tamper(this::note);
 
     assertThat(peers.asAuditor(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     assertThat(visitedPeers()).containsExactlyInAnyOrder(1, 2, 3, 4);
-    assertThat(sent).noneMatch(Message.Work.class::isInstance);
+    assertThat(sent).filteredOn(VisitReply.class::isInstance).hasSize(4);
+    assertThat(sent).noneMatch(each -> each instanceof Message.Ledgered || each instanceof Message.Report);
   }
 
   @Test
@@ -119,6 +120,79 @@ class PulledWalkTest {
     assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"no record", "flags", "place", "binding", "peer", "answer", "another's record"})
+  void aGarbledReplyCostsAnAttemptAndNoRow(String fault) {
+    Peers peers = consortium(OPEN);
+    var isFirst = new AtomicBoolean(true);
+    peers.tamper(
+        RecordEntries.editing(
+            C, entries -> isFirst.getAndSet(false) ? garbled(entries.getFirst(), fault) : entries));
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+  }
+
+  /** Of c's rib, whose one call is for d's spar. */
+  private static List<RecordEntries.Entry> garbled(RecordEntries.Entry rib, String fault) {
+    var call =
+        new RecordEntries.Call(
+            fault.equals("peer") ? 999 : D,
+            fault.equals("binding") ? Row.EMPTY : rib.calls().getFirst().binding());
+    var own =
+        new RecordEntries.Entry(
+            fault.equals("flags") ? 64 : rib.flags(),
+            fault.equals("place") ? 1 : 0,
+            fault.equals("answer") ? new ByteWriter(8).putRow(Row.EMPTY).asRow() : rib.answers(),
+            List.of(call));
+    return switch (fault) {
+      case "no record" -> List.of();
+      case "another's record" ->
+          List.of(own, new RecordEntries.Entry(rib.flags(), 1, rib.answers(), List.of()));
+      default -> List.of(own);
+    };
+  }
+
+  @Test
+  void aCallThatAReplyLeavesOutIsMadeAgain() {
+    var peers =
+        new Peers(
+            OPEN + "bom(top, wing, b). bom(top, tail, b). bom(top, fin, b). status(top, good).",
+            OPEN + "bom(none, none, b). status(wing, good). status(tail, bad). status(fin, good).");
+    peers.tamper(RecordEntries.editing(1, entries -> List.of(entries.getLast())));
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrder("wing b good", "tail b bad", "fin b good");
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {RecordEntry.CALLED | RecordEntry.ANSWERED, RecordEntry.FAILED})
+  void aPartThatAReplyHasNoAnswerForKeepsItsOwnRow(int flags) {
+    Peers peers = consortium(OPEN);
+    peers.tamper(
+        RecordEntries.editing(
+            D, _ -> List.of(new RecordEntries.Entry(flags, 0, Row.EMPTY, List.of()))));
+
+    Peers.Answer answer =
+        peers.start(
+            "row(P, M, none) :- source(top, P, M). row(P, M, S) :- source(top, P, M), status@M(P,"
+                + " S). ?- row(P, M, S).",
+            false,
+            false);
+    answer.needsEveryOwnRow = false;
+    peers.finish(answer);
+
+    assertThat(answer.rows())
+        .containsExactlyInAnyOrder("wing b good", "rib c good", "skin e good", "spar d none");
   }
 
   @ParameterizedTest
@@ -221,8 +295,7 @@ class PulledWalkTest {
   @Test
   void aLostNodeCostsOnlyTheVisitsThatItOwed() {
     Peers peers = consortium(OPEN);
-    peers.tamper(
-        message -> note(message instanceof Message.TableCalls visit ? widened(visit) : message));
+    peers.tamper(this::note);
     peers.hold((_, to) -> to == 2 * D);
     Peers.Answer answer = peers.start(AUDIT, false, false);
     peers.pass(50);
@@ -347,8 +420,7 @@ class PulledWalkTest {
             OPEN + "bom(wing, spar, d). status(wing, good).",
             OPEN + "bom(none, none, c). status(rib, good).",
             OPEN + "bom(none, none, d). status(spar, bad).");
-    peers.tamper(
-        message -> note(message instanceof Message.TableCalls visit ? widened(visit) : message));
+    peers.tamper(this::note);
     peers.hold((_, to) -> to / 2 == C);
     Peers.Answer answer = peers.start(AUDIT, false, false);
     peers.pass(7);
@@ -361,8 +433,8 @@ class PulledWalkTest {
 
   private List<Integer> visitedPeers() {
     return sent.stream()
-        .filter(Message.TableCalls.class::isInstance)
-        .flatMap(visit -> WalkEntries.read(((Message.TableCalls) visit).calls()).stream())
+        .filter(Visit.class::isInstance)
+        .flatMap(visit -> WalkEntries.read(((Visit) visit).calls()).stream())
         .map(WalkEntries.Entry::peer)
         .toList();
   }
@@ -381,27 +453,12 @@ class PulledWalkTest {
     return message;
   }
 
-  static Message widened(Message.TableCalls visit) {
-    return new Message.TableCalls(
-        visit.query(),
-        visit.attempt(),
-        visit.id(),
-        visit.terms(),
-        visit.criticalPath(),
-        visit.millisLeft(),
-        /* isWide= */ true,
-        visit.shape(),
-        visit.inbox(),
-        visit.tag(),
-        visit.calls());
-  }
-
   private static void editEntries(Peers peers, UnaryOperator<WalkEntries.Entry> edit) {
     editReplies(peers, entries -> WalkEntries.write(entries.stream().map(edit).toList()));
   }
 
   private static void editReplies(Peers peers, Function<List<WalkEntries.Entry>, byte[]> edit) {
-    peers.tamper(
+    peers.withoutVisits().tamper(
         message -> {
           if (!(message instanceof Message.Report report)) {
             return message;

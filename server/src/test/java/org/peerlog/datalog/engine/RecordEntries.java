@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine;
 
+import org.peerlog.datalog.engine.wire.Message;
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.datalog.engine.wire.RecordEntry;
@@ -43,6 +45,15 @@ public final class RecordEntries {
       place = entry.place;
     }
     return out.asRow();
+  }
+
+  /** Edits the records of each reply that is about this peer. */
+  static UnaryOperator<Message> editing(int peer, UnaryOperator<List<Entry>> edit) {
+    return message ->
+        message instanceof VisitReply reply
+                && reply.peers().stream().anyMatch(each -> each.peer() == peer)
+            ? with(reply, write(edit.apply(read(reply.records()))), reply.paths())
+            : message;
   }
 
   public static VisitReply with(VisitReply like, Row records, VisitReply.Paths paths) {

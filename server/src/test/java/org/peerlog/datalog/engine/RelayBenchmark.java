@@ -152,7 +152,8 @@ public final class RelayBenchmark implements Snapshots {
 
   @Override
   public Reading open(Peer peer, Pin pin) {
-    long version = 1 + micros * WRITES_PER_SECOND / programs.size() / 1_000_000;
+    long latest = 1 + micros * WRITES_PER_SECOND / programs.size() / 1_000_000;
+    long version = pin instanceof Pin.Served(long served) ? served : latest;
     return new Reading.Ready(
         new ComputedFacts(WORLD, writes, peer.id(), programs.get(peer.id()), version));
   }
