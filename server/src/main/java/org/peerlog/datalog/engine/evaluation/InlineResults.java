@@ -27,6 +27,7 @@ final class InlineResults {
   private final MemoryAccount memory;
   private final Map<Call, Result> answers = new HashMap<>();
   private final Map<Plan, Set<Call>> abandoned = new HashMap<>();
+  private long bytes;
 
   private record Call(Plan plan, List<Value> binding) {
     Call(Plan plan, Value[] frame) {
@@ -64,7 +65,7 @@ final class InlineResults {
     var call = new Call(plan, frame);
     List<Value> cells = Arrays.asList(found.cells()).subList(0, found.rows() * plan.answerWidth());
     long lookupBytes = lookups == null ? 0 : (long) Integer.BYTES * lookups.size();
-    memory.reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(cells) + lookupBytes);
+    reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(cells) + lookupBytes);
     answers.put(call, new Result(found, lookups));
   }
 
@@ -76,8 +77,17 @@ final class InlineResults {
 
   void abandon(Plan plan, Value[] frame) {
     var call = new Call(plan, frame);
-    memory.reserve(RESULT_BYTES + bytesOf(call.binding));
+    reserve(RESULT_BYTES + bytesOf(call.binding));
     abandoned.computeIfAbsent(plan, _ -> new HashSet<>()).add(call);
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  private void reserve(long more) {
+    memory.reserve(more);
+    bytes += more;
   }
 
   private static long bytesOf(List<Value> values) {

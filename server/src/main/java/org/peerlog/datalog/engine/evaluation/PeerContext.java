@@ -34,6 +34,7 @@ public final class PeerContext {
   private static final int MOST_RECIPIENTS = 1 << 12;
 
   private static final int TAKEN_BYTES = 48;
+  private static final long MOST_TRIMMED_BYTES = 1 << 20;
 
   final QueryContext query;
   final Snapshot snapshot;
@@ -237,6 +238,14 @@ public final class PeerContext {
   void countFacts(int facts) {
     factsRead += facts;
     noteWork();
+  }
+
+  /** Forgets what costly inline calls have given, if that takes much memory. It costs only time. */
+  public void trimInlineResults() {
+    if (inlineResults != null && inlineResults.bytes() > MOST_TRIMMED_BYTES) {
+      query.memory.release(inlineResults.bytes());
+      inlineResults = null;
+    }
   }
 
   InlineResults inlineResults() {

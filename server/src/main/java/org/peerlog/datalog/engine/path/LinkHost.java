@@ -15,10 +15,12 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.wire.CallHeader;
+import org.peerlog.datalog.engine.wire.LinkRecords;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Row;
 
 /**
  * The part of a site whose peers have links: it gives hints, replies to checks, and takes starts.
@@ -81,7 +83,12 @@ final class LinkHost {
   }
 
   /** Returns the fuel that it took. */
-  int reply(SitePaths.Check check, long nonce, Link link, PeerContext peer) {
+  int reply(
+      SitePaths.Check check,
+      long nonce,
+      Link link,
+      PeerContext peer,
+      SitePaths.RecordSource source) {
     memory.reserve(Message.ENTRY_BYTES);
     if (!answered.add(check) || !(TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
       return 0;
@@ -104,16 +111,29 @@ final class LinkHost {
     }
     Tickets.Pair own = hints.tickets().issue(link.key(), check.scope());
     int room = link.successors().size();
-    byte[] locked =
-        isOfVisit
-            ? hints
-                .tickets()
-                .lock(
-                    own.ofCall(),
-                    nonce,
-                    new Tickets.OpenLink(called, link.subgoal().binding()),
-                    room)
-            : hints.tickets().lock(own.ofCall(), nonce, called, room);
+    Use use = uses.computeIfAbsent(link.name(), _ -> new Use());
+    use.checked = link.subgoal();
+    checkedCalls.add(link.subgoal());
+    use.needsMapping =
+        link.hasChanged(successors, calls.leaving().size())
+            || link.isDue(HashCommon.mix(nonce ^ link.key().id()), successors);
+    mapIfNeeded(use);
+
+    byte[] locked;
+    if (isOfVisit) {
+      Row binding = link.subgoal().binding();
+      // Without its records the link is called, and so mapped again.
+      LinkRecords records =
+          use.needsMapping || use.isCalled
+              ? null
+              : source.recordsOf(
+                  link.subgoal(), peer, Tickets.roomForRecords(called.size(), binding, room));
+      use.isLogged |= records != null;
+      var opened = new Tickets.OpenLink(called, binding, records);
+      locked = hints.tickets().lock(own.ofCall(), nonce, opened, room);
+    } else {
+      locked = hints.tickets().lock(own.ofCall(), nonce, called, room);
+    }
     if (locked == null) {
       return calls.fuel();
     }
@@ -127,13 +147,6 @@ final class LinkHost {
       allowStart(check, own.ofAnswerAndCall(), new SitePaths.Started(link.subgoal(), true));
     }
 
-    Use use = uses.computeIfAbsent(link.name(), _ -> new Use());
-    use.checked = link.subgoal();
-    checkedCalls.add(link.subgoal());
-    use.needsMapping =
-        link.hasChanged(successors, calls.leaving().size())
-            || link.isDue(HashCommon.mix(nonce ^ link.key().id()), successors);
-    mapIfNeeded(use);
     hints.counter(Hints.Event.CHECKS).increment();
     return REPLY_FUEL + calls.fuel();
   }

@@ -15,6 +15,7 @@ import org.peerlog.datalog.engine.evaluation.Exports;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.wire.CallHeader;
 import org.peerlog.datalog.engine.wire.Digests;
+import org.peerlog.datalog.engine.wire.LinkRecords;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;
 import org.peerlog.datalog.engine.wire.ReturnAddress;
@@ -103,6 +104,13 @@ public final class SitePaths {
      * @param check returns the fuel that it took
      */
     void run(int peer, ToIntFunction<PeerContext> check);
+  }
+
+  /** Gives what the reply to a visit's check may bring. */
+  public interface RecordSource {
+    RecordSource NONE = (_, _, _) -> null;
+
+    @Nullable LinkRecords recordsOf(Call link, PeerContext checked, int mostBytes);
   }
 
   public SitePaths(Hints hints, Place place, MemoryAccount memory) {
@@ -253,19 +261,19 @@ public final class SitePaths {
     if (checks.isEmpty()) {
       requireNonNull(follower).followNext(starter);
     } else {
-      var _ = answerCheck(checker);
+      var _ = answerCheck(checker, RecordSource.NONE);
     }
   }
 
   /** There must be one. Returns the bytes of its reply. */
-  public int answerCheck(Checker checker) {
+  public int answerCheck(Checker checker, RecordSource records) {
     Check check = checks.remove();
     if (!(hints.find(check.link) instanceof Link link)) {
       forgetfulPeer = hints.hasRoom() ? check.link.peer() : forgetfulPeer;
     } else if (place.directory.peer(check.link.peer()) instanceof Peer peer
         && hints.settings().includes(peer)) {
       long before = host().lockedBytes;
-      checker.run(peer.id(), at -> host().reply(check, place.siteId, link, at));
+      checker.run(peer.id(), at -> host().reply(check, place.siteId, link, at, records));
       return (int) (host().lockedBytes - before);
     }
     return 0;

@@ -12,6 +12,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.wire.LinkRecords;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -31,8 +32,8 @@ final class Tickets {
   /** A reply has room for a multiple of so many successors. */
   private static final int PADDING = 4;
 
-  /** A link's binding may also use the room of the successors that it lacks. */
-  private static final int BINDING_BYTES = 48;
+  /** For a link's binding and records, which may also use the room of successors that it lacks. */
+  private static final int OPEN_LINK_BYTES = 320;
 
   private @Nullable Mac mac;
   private @Nullable Cipher cipher;
@@ -66,11 +67,12 @@ final class Tickets {
   record Successor(SubgoalId link, Ticket ticket) {}
 
   /**
-   * What the reply to a visit's check says of a link. The origin calls it as any other subgoal.
+   * What the reply to a visit's check says of a link.
    *
    * @param binding of the walk's goal at the link's peer; its width has not been checked
+   * @param records if there are none, the origin calls it as any other subgoal
    */
-  record OpenLink(List<Successor> called, Row binding) {}
+  record OpenLink(List<Successor> called, Row binding, @Nullable LinkRecords records) {}
 
   /** The node's secret has other uses, and any member may choose a subgoal. */
   static byte[] secretForPaths(byte[] nodeSecret) {
@@ -100,8 +102,8 @@ final class Tickets {
 
   /** The same for a visit's check. Null if the binding is too long for the one size. */
   byte @Nullable [] lock(Ticket ticket, long nonce, OpenLink link, int room) {
-    ByteWriter plain = write(link.called).putRow(link.binding);
-    int length = bytesFor(room) + BINDING_BYTES;
+    ByteWriter plain = LinkRecords.write(link.records, write(link.called).putRow(link.binding));
+    int length = bytesFor(room) + OPEN_LINK_BYTES;
     return plain.size() > length ? null : encrypt(ticket, nonce, plain, length);
   }
 
@@ -113,7 +115,18 @@ final class Tickets {
   /** The same for a visit's check. */
   @Nullable OpenLink unlockOpenLink(Ticket ticket, long nonce, byte[] reply) {
     return decrypt(
-        ticket, nonce, reply, in -> new OpenLink(readSuccessors(in), in.getRow(new Row())));
+        ticket,
+        nonce,
+        reply,
+        in -> new OpenLink(readSuccessors(in), in.getRow(new Row()), LinkRecords.read(in)));
+  }
+
+  /** What that lock has left for records. */
+  static int roomForRecords(int called, Row binding, int room) {
+    return bytesFor(room)
+        + OPEN_LINK_BYTES
+        - (1 + called * SUCCESSOR_BYTES)
+        - (2 + binding.length());
   }
 
   private static int bytesFor(int successors) {
@@ -148,7 +161,7 @@ final class Tickets {
   private <T> @Nullable T decrypt(
       Ticket ticket, long nonce, byte[] reply, Function<ByteReader, T> reader) {
     if (reply.length <= TAG_BYTES
-        || reply.length > TAG_BYTES + bytesFor(TailCalls.MOST) + BINDING_BYTES) {
+        || reply.length > TAG_BYTES + bytesFor(TailCalls.MOST) + OPEN_LINK_BYTES) {
       return null;
     }
     try {

@@ -299,6 +299,7 @@ final class LocalPeers {
         checkedCalls.stream()
             .filter(call -> call.peer() == peer.id())
             .forEach(call -> confirm(peer, call.goal().relation(), newer));
+        peer.taken().forEach(taken -> confirm(peer, taken.plan().goal().relation(), newer));
       }
     }
   }
@@ -345,36 +346,53 @@ final class LocalPeers {
   void disclose(List<Call> onlyChecked) {
     for (Call call : onlyChecked) {
       Peer peer = requireNonNull(directory.peer(call.peer()));
-      disclose(peer, query.origin(), call.goal().relation(), 1, _ -> 0);
+      disclose(peer, 0, query.origin(), call.goal().relation(), 1, _ -> 0);
     }
+    checked.values().forEach(this::disclose);
     for (PeerTables each : peers.values()) {
-      Peer peer = each.peer().peer();
-      Map<String, Long> steps = each.peer().takeProofSteps();
-      for (Taken taken : each.peer().taken()) {
-        Peer caller = requireNonNull(directory.peer(taken.caller()));
-        String relation = taken.plan().goal().relation();
-        if (steps.containsKey(relation)) { // An answer is the last step of its own proof.
-          steps.merge(relation, -taken.takeRowsOf(0), Long::sum);
-        }
-        disclose(peer, caller, relation, taken.bindings(), taken::takeRowsOf);
-        taken.logged();
-      }
-      steps.forEach((shown, rows) -> disclose(peer, query.origin(), shown, 0, _ -> rows));
+      disclose(each.peer());
     }
-    if (query.ownReads() instanceof OwnReads own) {
+    if (query.ownReads() instanceof OwnReads own
+        && called(query.origin().id()) instanceof PeerContext origin) {
       for (OwnReads.Read read : own.totals()) {
-        Peer origin = query.origin();
-        disclose(origin, origin, read.relation(), read.bindings(), _ -> read.tuples());
+        disclose(
+            origin.peer(),
+            origin.snapshot().version(),
+            origin.peer(),
+            read.relation(),
+            read.bindings(),
+            _ -> read.tuples());
       }
       own.logged();
     }
+  }
+
+  private void disclose(PeerContext read) {
+    Peer peer = read.peer();
+    long version = read.snapshot().version();
+    Map<String, Long> steps = read.takeProofSteps();
+    for (Taken taken : read.taken()) {
+      Peer caller = requireNonNull(directory.peer(taken.caller()));
+      String relation = taken.plan().goal().relation();
+      if (steps.containsKey(relation)) { // An answer is the last step of its own proof.
+        steps.merge(relation, -taken.takeRowsOf(0), Long::sum);
+      }
+      disclose(peer, version, caller, relation, taken.bindings(), taken::takeRowsOf);
+      taken.logged();
+    }
+    steps.forEach((shown, rows) -> disclose(peer, version, query.origin(), shown, 0, _ -> rows));
   }
 
   /**
    * @param rows of each of the relations that this one shows, by its place among them
    */
   private void disclose(
-      Peer peer, Peer caller, String relation, long bindings, IntToLongFunction rows) {
+      Peer peer,
+      long version,
+      Peer caller,
+      String relation,
+      long bindings,
+      IntToLongFunction rows) {
     List<String> shown = ProgramExtension.installed().writtenNames(relation);
     for (int i = 0; i < shown.size(); i++) {
       String written = shown.get(i);
@@ -388,9 +406,7 @@ final class LocalPeers {
               new Disclosures.Disclosure(
                   attempt.query,
                   peer,
-                  peers.get(peer.id()) instanceof PeerTables read
-                      ? read.peer().snapshot().version()
-                      : 0,
+                  version,
                   caller,
                   query.origin(),
                   terms.token(),

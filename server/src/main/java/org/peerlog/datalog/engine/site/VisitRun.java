@@ -175,7 +175,9 @@ final class VisitRun {
   }
 
   private void answerCheck() {
-    pathBytes += paths.answerCheck((peer, check) -> peers.runCheck(peer, check, agenda));
+    pathBytes +=
+        paths.answerCheck(
+            (peer, check) -> peers.runCheck(peer, check, agenda), walk.checkedRecords());
     agenda.spend(SitePaths.STEP_FUEL);
     if (pathBytes > FULL_REPLY_BYTES) {
       paths.dropChecks();

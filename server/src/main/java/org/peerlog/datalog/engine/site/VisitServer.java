@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine.site;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -120,6 +122,9 @@ public final class VisitServer implements SlicedWork {
     reply(visit, current, sink, criticalPath);
     paths.askForMappings(sink);
     current.releaseMemory();
+    if (visit.isLong()) {
+      requireNonNull(walk).trim();
+    }
     run = null;
     memory.release(bytesOf(waiting.remove()));
   }

@@ -22,6 +22,7 @@ final class WalkPeers {
   private final Agenda agenda;
   private final IntSet directPeers;
   private final Int2ObjectMap<WalkPeer> opened = new Int2ObjectOpenHashMap<>(2);
+  private @Nullable CheckedRecords checkedRecords;
 
   WalkPeers(WalkShape shape, SiteOpening attempt, LocalPeers peers, Agenda agenda) {
     attempt.evaluation.memory().reserve(WALK_BYTES);
@@ -50,6 +51,18 @@ final class WalkPeers {
     agenda.workFor(before);
     opened.put(id, fresh);
     return fresh;
+  }
+
+  CheckedRecords checkedRecords() {
+    if (checkedRecords == null) {
+      checkedRecords = new CheckedRecords(attempt, this, agenda);
+    }
+    return checkedRecords;
+  }
+
+  /** For a long walk, whose memory here must not grow with it. */
+  void trim() {
+    opened.values().forEach(each -> each.peer.trimInlineResults());
   }
 
   /** Whether a call to that peer may be left to the origin, as far as this node can tell. */

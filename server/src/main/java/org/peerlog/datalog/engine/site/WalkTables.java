@@ -47,6 +47,12 @@ final class WalkTables {
   /** The message that has been only partly read. */
   private @Nullable Unfinished unfinished;
 
+  /**
+   * Whether the origin has had to send calls here, and not only offers. Calls that stay on this
+   * node are then followed, since each would otherwise take a round trip.
+   */
+  private boolean follows;
+
   private record Unfinished(WalkEntry entry, Walk walk) {}
 
   private record Walk(CallHeader header, long tag, WalkPeers peers, WalkReply reply) {}
@@ -99,7 +105,7 @@ final class WalkTables {
     if (!walk.peers.isOpenTo(to)) {
       return false;
     }
-    walk.reply.add(BOTH, to.id(), binding);
+    call(walk, from.id(), to, binding);
     if (to.id() != from.id()) {
       from.countTuple();
       from.countMessage(to.id());
@@ -114,6 +120,18 @@ final class WalkTables {
         && address.node() == attempt.terms.route().originNode()
         && address.peer() == origin.id()
         && address.level() == 0;
+  }
+
+  private void call(Walk walk, int caller, Peer to, Row binding) {
+    if (follows
+        && attempt.isHere(to)
+        && walk.peers.open(to.id()) instanceof WalkPeer at
+        && attempt.reached.add(at.id, binding)) {
+      walk.reply.add(BOTH | WalkEntry.KEPT, at.id, binding);
+      new Subgoal(walk, at, BOTH, binding, /* wasAsked= */ caller != at.id).queue();
+    } else {
+      walk.reply.add(BOTH, to.id(), binding);
+    }
   }
 
   private Walk walkOf(CallHeader header, long tag) {
@@ -134,7 +152,8 @@ final class WalkTables {
     }
     if (at.isOpen()) {
       var _ = attempt.reached.add(at.id, entry.binding());
-      new Subgoal(walk, at, entry.flags(), entry.binding()).queue();
+      follows |= entry.has(WalkEntry.CALL);
+      new Subgoal(walk, at, entry.flags(), entry.binding(), /* wasAsked= */ true).queue();
     } else if (at.peer.isOutOfFuel()) {
       outbox.fail(0, at.peer.outOfFuel());
     } else {
@@ -146,6 +165,7 @@ final class WalkTables {
     private final Walk walk;
     private final WalkPeer at;
     private final Row binding;
+    private final boolean wasAsked;
     private final ByteWriter told = new ByteWriter(0);
 
     /** Those that are still to be done. */
@@ -154,7 +174,8 @@ final class WalkTables {
     private int consults;
     private boolean isDeclined;
 
-    Subgoal(Walk walk, WalkPeer at, int parts, Row binding) {
+    Subgoal(Walk walk, WalkPeer at, int parts, Row binding, boolean wasAsked) {
+      this.wasAsked = wasAsked;
       tables.memory().reserve(SUBGOAL_BYTES + binding.length());
       this.walk = walk;
       this.at = at;
@@ -225,9 +246,10 @@ final class WalkTables {
         }
       }
       for (record.rewind(); record.nextCall(); at.countCall(record.callee())) {
-        walk.reply.add(BOTH, record.callee(), record.binding());
+        call(
+            walk, at.id, requireNonNull(attempt.directory.peer(record.callee())), record.binding());
       }
-      at.countCalled(count, /* wasAsked= */ true);
+      at.countCalled(count, wasAsked);
       return true;
     }
 

@@ -105,7 +105,9 @@ public final class Codec {
       case VisitReply reply ->
           reply.writeTo(
               out.putByte(VISIT_REPLY),
-              mayCompress ? compressor.compress(reply.records()) : reply.records());
+              mayCompress
+                  ? compressor.compress(reply.records(), /* mayPad= */ true)
+                  : reply.records());
       case EndedQueries ended -> EndedQueries.write(ended.queries(), out.putByte(ENDED_QUERIES));
       case Message.Release release ->
           out.putByte(RELEASE)
@@ -265,7 +267,8 @@ public final class Codec {
     for (Message.Visited each : report.visited()) {
       boolean compresses = mayCompress && report.visited().size() == 1;
       out.putLong(each.addressDigest()).putLong(each.tag());
-      out.putRow(compresses ? compressor.compress(each.entries()) : each.entries());
+      out.putRow(
+          compresses ? compressor.compress(each.entries(), /* mayPad= */ false) : each.entries());
     }
     if (report.paths().lossMillis() != LossAges.NEVER) {
       out.putVarint(report.paths().lossMillis()); // It is rare, so most reports end without it.

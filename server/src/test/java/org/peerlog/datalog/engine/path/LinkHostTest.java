@@ -120,7 +120,9 @@ class LinkHostTest {
         new QueryContext(DIRECTORY, peer, Dates.TODAY, EngineLimits.usual(0), memory, workspace);
     Program program = Program.parse(rules);
     var at = new PeerContext(query, peer, new RulesOnly(program), Planner.of(program), _ -> {});
-    var _ = host.reply(new SitePaths.Check(SCOPE, link.name()), NONCE, link, at);
+    var _ =
+        host.reply(
+            new SitePaths.Check(SCOPE, link.name()), NONCE, link, at, SitePaths.RecordSource.NONE);
 
     List<byte[]> locked = new ArrayList<>();
     host.takeReplies(

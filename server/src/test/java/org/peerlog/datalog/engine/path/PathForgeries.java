@@ -78,7 +78,7 @@ public final class PathForgeries {
             .limit(TailCalls.MOST)
             .map(next -> new Tickets.Successor(next.name(), ticket(next, scope)))
             .toList();
-    var open = new Tickets.OpenLink(successors, binding);
+    var open = new Tickets.OpenLink(successors, binding, null);
     byte[] locked = new Tickets().lock(ticket(link, scope), 0, open, successors.size());
     return new VisitReply.Checked(check, requireNonNull(locked));
   }

@@ -1,0 +1,101 @@
+package org.peerlog.datalog.engine.site;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.evaluation.PeerContext;
+import org.peerlog.datalog.engine.evaluation.SubgoalRecord;
+import org.peerlog.datalog.engine.path.Call;
+import org.peerlog.datalog.engine.path.SitePaths;
+import org.peerlog.datalog.engine.table.Agenda;
+import org.peerlog.datalog.engine.wire.LinkRecords;
+import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.WalkEntry;
+import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Row;
+
+/**
+ * Finds the records that go in the reply to a check: the link's own, and those of the
+ * sub-assemblies that its peer makes, as far as they fit. They are logged as taken, since this node
+ * never learns whether the origin had the ticket.
+ */
+final class CheckedRecords implements SitePaths.RecordSource {
+  private static final int BOTH = WalkEntry.CALL | WalkEntry.OFFER;
+  private static final int PEER_BYTES = 512;
+
+  private final SiteOpening attempt;
+  private final WalkPeers walk;
+  private final Agenda agenda;
+  private final Int2ObjectMap<WalkPeer> checked = new Int2ObjectOpenHashMap<>(2);
+
+  private record Due(int place, Row binding) {}
+
+  CheckedRecords(SiteOpening attempt, WalkPeers walk, Agenda agenda) {
+    this.attempt = attempt;
+    this.walk = walk;
+    this.agenda = agenda;
+  }
+
+  @Override
+  public @Nullable LinkRecords recordsOf(Call link, PeerContext peer, int mostBytes) {
+    if (!link.goal().equals(walk.shape.goal())) {
+      return null;
+    }
+    WalkPeer at = checked.computeIfAbsent(peer.id(), _ -> open(peer));
+    if (!at.isOpen() || attempt.reached.contains(at.id, link.binding())) {
+      return null;
+    }
+    var _ = peer.takeWork(); // That of the check itself is not the query's.
+
+    var out = new ByteWriter(mostBytes);
+    var queue = new ArrayDeque<>(List.of(new Due(0, link.binding())));
+    int places = 1;
+    int lastPlace = -1;
+    while (queue.poll() instanceof Due due) {
+      SubgoalRecord record = at.records.find(BOTH, due.binding, Row.EMPTY);
+      agenda.spend(record.fuel());
+      int bytes = LinkRecords.FRAMING_BYTES + out.size() + record.length();
+      if (bytes > mostBytes || !record.hasCalls() || !areOpen(record)) {
+        break;
+      }
+      var _ = attempt.reached.add(at.id, due.binding);
+      int answered = record.answers() == null ? 0 : RecordEntry.ANSWERED;
+      RecordEntry.begin(out, RecordEntry.CALLED | answered, due.place - lastPlace - 1);
+      record.writeTo(out, /* withCalls= */ true);
+      lastPlace = due.place;
+      int firstPlace = places;
+      for (record.rewind(); record.nextCall(); places++) {
+        at.countCall(record.callee());
+        if (record.callee() == at.id && attempt.reached.add(at.id, record.binding())) {
+          queue.add(new Due(places, record.binding().copy()));
+        }
+      }
+      at.countCalled(places - firstPlace, /* wasAsked= */ due.place == 0);
+      if (answered != 0) {
+        at.countAnswered(record);
+      }
+    }
+    peer.repeatEpoch();
+    return out.size() == 0
+        ? null
+        : new LinkRecords(
+            peer.takeWork().writtenAt(peer.snapshot().servedMillis() / 1000), out.asRow());
+  }
+
+  private WalkPeer open(PeerContext peer) {
+    attempt.evaluation.memory().reserve(PEER_BYTES);
+    return new WalkPeer(peer, walk.shape, attempt.evaluation);
+  }
+
+  private boolean areOpen(SubgoalRecord record) {
+    while (record.nextCall()) {
+      if (!(attempt.directory.peer(record.callee()) instanceof Peer to) || walk.isDirect(to)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
