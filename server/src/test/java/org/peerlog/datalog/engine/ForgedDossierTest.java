@@ -1,14 +1,12 @@
 package org.peerlog.datalog.engine;
 
-import org.peerlog.datalog.value.ByteWriter;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.peerlog.datalog.engine.wire.RecordEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.datalog.engine.Forms.RULES;
 import static org.peerlog.datalog.engine.Forms.assembly;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +14,9 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.datalog.engine.WalkEntries.Entry;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.WalkEntry;
+import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 
@@ -99,7 +99,10 @@ class ForgedDossierTest {
             isSparse,
             records ->
                 records.stream()
-                    .map(it -> new RecordEntries.Entry(it.flags(), it.place(), it.answers(), List.of()))
+                    .map(
+                        it ->
+                            new RecordEntries.Entry(
+                                it.flags(), it.place(), it.answers(), List.of()))
                     .toList());
     assertThat(result.rows().toString()).containsPattern("valve from d(, which| was not reached)");
   }
@@ -127,12 +130,12 @@ class ForgedDossierTest {
   private static Forms consortium(boolean isSparse) {
     String valve = assembly("valve", "spring", "c");
     return new Forms(
-            assembly("wing", "gearbox", "b"),
-            assembly("gearbox", "valve", "d"),
-            RULES + "part(spring). raw(spring).",
-            isSparse
-                ? valve.replace("source, component,", "source,") + ".export component to a."
-                : valve);
+        assembly("wing", "gearbox", "b"),
+        assembly("gearbox", "valve", "d"),
+        RULES + "part(spring). raw(spring).",
+        isSparse
+            ? valve.replace("source, component,", "source,") + ".export component to a."
+            : valve);
   }
 
   private Forms.Result ask(Forms forms, String form) {

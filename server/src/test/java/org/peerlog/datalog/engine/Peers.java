@@ -1,7 +1,5 @@
 package org.peerlog.datalog.engine;
 
-import org.peerlog.datalog.release.Release;
-import org.peerlog.datalog.engine.wire.Visit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +42,7 @@ import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Codec;
 import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
@@ -52,6 +51,7 @@ import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.compiler.Planner;
+import org.peerlog.datalog.release.Release;
 import org.peerlog.datalog.store.Generations;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.store.OpenQuery;

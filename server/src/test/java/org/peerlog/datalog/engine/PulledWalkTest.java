@@ -1,8 +1,5 @@
 package org.peerlog.datalog.engine;
 
-import org.peerlog.datalog.engine.wire.RecordEntry;
-import org.peerlog.datalog.engine.wire.VisitReply;
-import org.peerlog.datalog.engine.wire.Visit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,12 +15,18 @@ import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 
-/** The origin's half of a walk. Tests that edit entries have the nodes speak as an older release does. */
+/**
+ * The origin's half of a walk. Tests that edit entries have the nodes speak as an older release
+ * does.
+ */
 class PulledWalkTest {
   private static final String RULES =
       """
@@ -47,7 +50,8 @@ class PulledWalkTest {
     assertThat(peers.asAuditor(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     assertThat(visitedPeers()).containsExactlyInAnyOrder(1, 2, 3, 4);
     assertThat(sent).filteredOn(VisitReply.class::isInstance).hasSize(4);
-    assertThat(sent).noneMatch(each -> each instanceof Message.Ledgered || each instanceof Message.Report);
+    assertThat(sent)
+        .noneMatch(each -> each instanceof Message.Ledgered || each instanceof Message.Report);
   }
 
   @Test
@@ -458,19 +462,21 @@ class PulledWalkTest {
   }
 
   private static void editReplies(Peers peers, Function<List<WalkEntries.Entry>, byte[]> edit) {
-    peers.withoutVisits().tamper(
-        message -> {
-          if (!(message instanceof Message.Report report)) {
-            return message;
-          }
-          var copy = Forgeries.Report.copyOf(report);
-          copy.visited.replaceAll(
-              each ->
-                  new Message.Visited(
-                      each.addressDigest(),
-                      each.tag(),
-                      edit.apply(WalkEntries.read(each.entries()))));
-          return copy.build(report, report.site(), report.sequence());
-        });
+    peers
+        .withoutVisits()
+        .tamper(
+            message -> {
+              if (!(message instanceof Message.Report report)) {
+                return message;
+              }
+              var copy = Forgeries.Report.copyOf(report);
+              copy.visited.replaceAll(
+                  each ->
+                      new Message.Visited(
+                          each.addressDigest(),
+                          each.tag(),
+                          edit.apply(WalkEntries.read(each.entries()))));
+              return copy.build(report, report.site(), report.sequence());
+            });
   }
 }

@@ -1,9 +1,9 @@
 package org.peerlog.datalog.engine;
 
-import org.peerlog.datalog.engine.wire.Message;
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.value.ByteReader;

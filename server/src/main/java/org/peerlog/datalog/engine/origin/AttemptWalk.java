@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine.origin;
 
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;

@@ -9,9 +9,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import org.peerlog.datalog.engine.wire.Pulling;
 
 /**
- * Chooses, for each attempt, whether its calls are pulled or go directly. A pulled hop takes a
- * whole round trip, and a direct one half. But direct calls do not merge, and take four times the
- * frames. So they are used while the network is slow and the nodes are idle.
+ * What an engine has learnt of the network and its load, and what follows for each attempt. The
+ * batches of tables may go directly or by way of the origin. A relayed hop takes a whole round
+ * trip, and a direct one half. But direct batches do not merge, and take four times the frames. So
+ * they are used while the network is slow and the nodes are idle. A walk's calls are always pulled.
  */
 public final class PullPolicy {
   /** Below this round trip, the frames would cost more time than the detours do. */

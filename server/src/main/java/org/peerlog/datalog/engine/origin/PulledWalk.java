@@ -36,6 +36,11 @@ final class PulledWalk {
   /** A place's number, and a record's end, in lists that double. */
   private static final int PLACE_BYTES = 8;
 
+  /** A call that had no record counts this much against its peer, and one that had counts 1 for. */
+  private static final int TABLED_CALL_WEIGHT = 2;
+
+  private static final int MOST_TABLED_WEIGHT = 4;
+
   private static final int NOT_ROUTED = Integer.MIN_VALUE;
 
   final WalkStart start;
@@ -54,6 +59,9 @@ final class PulledWalk {
 
   /** By peer, the last node that named a new subgoal there. */
   private final int[] callers;
+
+  /** By peer. Once many of its calls need tables, a visit first would only cost a round trip. */
+  private final byte[] tabledWeights;
 
   private final MemoryAccount memory;
 
@@ -103,6 +111,7 @@ final class PulledWalk {
     this.memory = memory;
     nodes = new int[directory.peerIdLimit()];
     callers = new int[nodes.length];
+    tabledWeights = new byte[nodes.length];
     Arrays.fill(nodes, NOT_ROUTED);
     Arrays.fill(callers, route.originNode());
     this.rows = new WalkRows(start, memory, sent, listener::batchForTables);
@@ -312,6 +321,9 @@ final class PulledWalk {
     } else {
       enter(number, entry.flags() & parts, entry.answers(), firstCall, endOfCalls);
       int lacking = subgoals.take(number, parts);
+      if ((lacking & WalkEntry.CALL) != 0) {
+        weigh(subgoals.peerOf(number), TABLED_CALL_WEIGHT);
+      }
       if (lacking != 0) {
         listener.dueForTables(sender, number, lacking);
       }
@@ -356,6 +368,9 @@ final class PulledWalk {
    * @param firstCall until {@code endOfCalls}, the {@link #places} of its calls, if they are known
    */
   private void enter(int number, int parts, Row answers, int firstCall, int endOfCalls) {
+    if ((parts & WalkEntry.CALL) != 0) {
+      weigh(subgoals.peerOf(number), -1);
+    }
     int done = parts;
     if ((parts & WalkEntry.OFFER) != 0 && !subgoals.isDone(number, WalkEntry.OFFER)) {
       allowance -= rows.bytesOnceJoined(number, answers);
@@ -373,6 +388,10 @@ final class PulledWalk {
     subgoals.advance(number, parts, parts, done);
   }
 
+  private void weigh(int peer, int change) {
+    tabledWeights[peer] = (byte) Math.clamp(tabledWeights[peer] + change, 0, MOST_TABLED_WEIGHT);
+  }
+
   private void refuse(int number) {
     isAbandoned = true;
     listener.refused(requireNonNull(directory.peer(subgoals.peerOf(number))));
@@ -388,6 +407,8 @@ final class PulledWalk {
     if (nodes[peer] == Route.NOWHERE) {
       var _ = subgoals.takeForVisit(number);
       listener.unreachable(caller, requireNonNull(directory.peer(peer)));
+    } else if (tabledWeights[peer] == MOST_TABLED_WEIGHT) {
+      listener.dueForTables(nodes[peer], number, subgoals.takeForVisit(number));
     } else {
       listener.due(nodes[peer], number);
     }

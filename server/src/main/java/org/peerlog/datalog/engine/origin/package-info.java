@@ -1,22 +1,22 @@
 /**
  * The origin's side of a query. Start at {@link
  * org.peerlog.datalog.engine.origin.QueryCoordinator}, which lasts until the verdict and keeps the
- * {@code ResultCollector}. Each {@code Attempt} has a {@code Ledger}, to know when it is over, and
- * a {@code BatchRelay}, whose rounds leave with other queries' by the {@code Beat}. After a fault,
- * {@code SuspectWatch} says when to start again, {@code RoutePlanner} by which copies, and {@code
- * Pinning} at which versions.
+ * {@code ResultCollector}. Each {@code Attempt} has a {@code Ledger}, to know when its tables are
+ * done, and a {@code BatchRelay} for their small batches. Its {@code AttemptWalk} sends visits from
+ * the {@code VisitQueues}, and gives their replies to the {@code PulledWalk}. After a fault, {@code
+ * SuspectWatch} says when to start again, {@code RoutePlanner} by which copies, and {@code Pinning}
+ * at which versions.
  *
  * <p>What bounds the memory of an origin (see {@code org.peerlog.datalog.memory}):
  *
  * <ul>
  *   <li>{@code Ledger}: outstanding messages, held reports, waiting levels: the query's account;
  *       timers look at 16,384 messages, and one more for each pair of nodes.
- *   <li>{@code BatchRelay}, {@code DueCalls}: the query's account; a bundle or a visit is closed at
- *       1 MiB.
+ *   <li>{@code BatchRelay}, {@code VisitQueues}, {@code PulledWalk.places}: the query's account; a
+ *       bundle or a visit is closed at 1 MiB, and a node has at most 8 visits out.
  *   <li>{@code WalkSubgoals}: the query's account, and the node's space for spilled rows; a client
  *       that keys its rows keeps the subgoals itself, on the request's account.
- *   <li>{@code Beat}, {@code PullPolicy}, {@code PulledWalk.callers}: the directory's nodes and
- *       peers.
+ *   <li>{@code PullPolicy}, {@code PulledWalk.callers}: the directory's nodes and peers.
  *   <li>{@code ResultCollector.shares}, {@code DistinctRows}, {@code RowBuffer}: the query's
  *       account, and the node's space for spilled rows.
  *   <li>{@code MissingPeers}, {@code Debts}, {@code DistinctKeyedRows}, {@code FoundRows}, {@code

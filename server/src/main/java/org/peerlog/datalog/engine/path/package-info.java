@@ -17,6 +17,9 @@
  *       once.
  * </ol>
  *
+ * <p>A walk does the same at its origin, in {@code WalkPaths}. Its hints and checks ride in visits
+ * and their replies, and an opened reply shows the link's subgoal, so it needs no starts.
+ *
  * <p>So a query only makes sooner some calls that it would have made anyway, whatever a path says.
  *
  * <p>A call that comes after many hops has the {@code Mapper} follow the tail calls below it. Each
@@ -26,7 +29,7 @@
  *
  * <ul>
  *   <li>{@code SitePaths}, {@code LinkHost}: the site's account; 32 requests for mappings.
- *   <li>{@code PathFollower}: 65,536 checks and as many links; the site's account.
+ *   <li>{@code LinkChecks}: 65,536 checks and as many links; the site's or the query's account.
  *   <li>{@code PathRelay}: 4 MiB of letters; the query's account.
  *   <li>{@code Hints}: the node's memory for paths.
  *   <li>{@code Mapper.waiting}: 8 MiB; further frames are dropped.

@@ -8,7 +8,8 @@ import org.peerlog.datalog.value.ByteWriter;
 /**
  * The origin's choice of which of an attempt's calls go by way of itself.
  *
- * @param isDirect whether calls go straight to their callees, and not only those of thin chains
+ * @param isDirect whether the batches of tables go straight to their callees, and not only those of
+ *     thin chains
  * @param areHopsCheap whether the network is known to be fast, so that few paths are worth checking
  * @param directPeers those that only their true callers call, since they have refused a visit
  */
