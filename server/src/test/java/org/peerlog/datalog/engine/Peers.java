@@ -323,13 +323,13 @@ final class Peers {
     return requireNonNull(hints.get(node));
   }
 
-  /** Small batches may then travel by way of the origin. */
   /** All a walk's calls then go to tables, and its entries come in reports. */
   Peers withoutVisits() {
     wireVersion = Visit.FIRST_WIRE_VERSION - 1;
     return this;
   }
 
+  /** Small batches may then travel by way of the origin. */
   Peers withSeals() {
     hasSeals = true;
     return this;

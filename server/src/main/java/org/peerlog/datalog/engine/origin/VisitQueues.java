@@ -368,7 +368,7 @@ final class VisitQueues {
     var calls = new SentCalls(subgoals, Math.min(queue.size(), mostCalls));
     while (!queue.isEmpty() && calls.hasRoom(pace.limits.batchBytes())) {
       int number = queue.dequeueInt();
-      int parts = queue == lane.due ? subgoals.takeForVisit(number) : queue.dequeueInt();
+      int parts = queue.equals(lane.due) ? subgoals.takeForVisit(number) : queue.dequeueInt();
       if (parts != 0) {
         calls.add(number, parts);
       }
