@@ -16,8 +16,7 @@
  *       bundle or a visit is closed at 1 MiB, and a node has at most 8 visits out.
  *   <li>{@code WalkSubgoals}: the query's account, and the node's space for spilled rows; a client
  *       that keys its rows keeps the subgoals itself, on the request's account.
- *   <li>{@code PullPolicy}, {@code PulledWalk.callers}: the directory's nodes and
- *       peers.
+ *   <li>{@code PullPolicy}, {@code PulledWalk.callers}: the directory's nodes and peers.
  *   <li>{@code ResultCollector.shares}, {@code SentRows}, {@code DistinctRows}, {@code RowBuffer}:
  *       the query's account, and the node's space for spilled rows.
  *   <li>{@code MissingPeers}, {@code Debts}, {@code FoundRows}: the query's account.

@@ -124,9 +124,7 @@ class LinkHostTest {
 
     List<byte[]> locked = new ArrayList<>();
     host.takeReplies(
-        NONCE,
-        (letter, _) ->
-            ((PathLetter.Replies) letter).replies().forEach(each -> locked.add(each.locked())));
+        NONCE, (letter, _) -> letter.replies().forEach(each -> locked.add(each.locked())));
     return locked;
   }
 
