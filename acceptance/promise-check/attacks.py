@@ -136,7 +136,8 @@ def traitor(how, plan):
                 if how == "mangled":
                     sound = mal.attempt().work(mal.call(plan["callee"], member.goal("source", "bff"), ("a0",)), millis=2000)
                 else:
-                    sound = walks.visit(mal.attempt(), walks.shape("source", "bff", "status", "bf"), mal.peer_ids[plan["callee"]], ["a0", "a1"], 2000)
+                    send_as = walks.visit if sent % 2 else walks.table_calls
+                    sound = send_as(mal.attempt(), walks.shape("source", "bff", "status", "bf"), mal.peer_ids[plan["callee"]], ["a0", "a1"], 2000)
                 frame = bytearray(sound)
                 for _ in range(rng.randrange(3)):
                     frame[rng.randrange(len(frame))] = rng.choice([0, 0x7F, 0x80, 0xFF, rng.randrange(256)])

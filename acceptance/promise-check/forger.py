@@ -21,7 +21,8 @@ class Forger:
     def visit(self, node: int, shape: bytes, peer: str, parts: list[str], **terms: Any) -> list[bytes]:
         """Returns the frames that come back in a second."""
         mal, attempt = self.mal, self.traitor.attempt(**terms)
-        mal.send(node, walks.visit(attempt, shape, mal.peer_ids[peer], parts))
+        for send_as in (walks.visit, walks.table_calls):
+            mal.send(node, send_as(attempt, shape, mal.peer_ids[peer], parts))
         frames = [message.frame for message in mal.messages(1) if message.attempt == attempt.id]
         mal.send(node, attempt.frame(member.FINISH))
         return frames
@@ -37,7 +38,8 @@ class Forger:
     def false_visits(self, victim: str, peer: str, hidden: str, reader: str, hosts: list[str]) -> dict[str, Any]:
         """Visits for private relations, for one that is exported only to `reader`, and for very many parts."""
         mal, node = self.mal, self.traitor.link(victim)
-        understood = "a0" in self.answers(node, AUDIT, peer, ["a0"])
+        replies = [frame for frame in self.visit(node, AUDIT, peer, ["a0"]) if frame[member.KIND_AT] == member.VISIT_REPLY]
+        understood = "a0" in self.answers(node, AUDIT, peer, ["a0"]) and any(map(walks.visited, replies))
         origins, got = [None, (mal.node_ids[hosts[0]], mal.peer_ids[reader]), (mal.node, mal.peer_ids[reader])], []
         for second, origin in itertools.product(("secret", "price"), origins):
             # If the reader has a copy on this member's node, then that node may ask in its name.

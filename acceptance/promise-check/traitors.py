@@ -195,7 +195,7 @@ class Traitor:
         """Honest queries' calls to this member's peers get no reply."""
         if int.from_bytes(frame[:8]) in self.mine or frame[member.KIND_AT] == member.WALK:
             self.mal.inbox.put(member.Message(node, frame))
-        elif frame[member.KIND_AT] == member.VISIT:
+        elif frame[member.KIND_AT] == member.TABLE_CALLS:
             self.visits.put((node, frame))
 
     def link(self, name):

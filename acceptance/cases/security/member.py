@@ -26,14 +26,15 @@ WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS = range
 WALK = 12
 NOTE_BYTES = 12  # After the ids of the query and the attempt.
 KIND_AT = 16 + NOTE_BYTES
-FINISH_ATTEMPT, VISIT = 15, 22
+FINISH_ATTEMPT, TABLE_CALLS, VISIT, VISIT_REPLY = 15, 22, 60, 61
 RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
 WITNESS_FRAMES = range(50, 54)  # They belong to no query.
 HAS_LOSSES, HAS_TWO_REPLICAS, IS_NARROWED, HAS_TIME = 1, 2, 4, 8  # The flags of a peer's work in a report.
 # What each frame that an attack sends is called in Java: Frame.Kind, and the classes of Message.
 KINDS = {DIRECTORY: "DIRECTORY", SERIAL: "SERIAL", DATA: "DATA"}
 MESSAGES = {WORK: "Work", RELEASE: "Release", REPORT: "Report", FAULT: "Fault", CHECK: "Check", FINISH: "Finish", FINISH_ATTEMPT: "Finish", POLL: "Poll",
-            SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", WALK: "Mapping", RENEW: "Renew", VISIT: "Visit"}
+            SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", WALK: "Mapping", RENEW: "Renew",
+            TABLE_CALLS: "TableCalls", VISIT: "Visit"}
 CALL, FORWARD, OFFER_AND_FORWARD = 0, 1, 3
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
@@ -266,7 +267,7 @@ def skip_peer_work(r: Reader) -> None:
 
 
 class Message:
-    """One frame that has come. `batch` is that of a Work or a Report. A Visit is given as the Work that would make the same calls."""
+    """One frame that has come. `batch` is that of a Work or a Report. TableCalls are given as the Work that would make the same calls."""
 
     def __init__(self, node, frame, peer_names=None):
         r = Reader(frame)
@@ -277,7 +278,7 @@ class Message:
             self.id, self.terms = r.long(), self.read_terms(r)
             [r.varint() for _ in range(4)]
             self.batch = r.blob()
-        elif self.kind == VISIT:
+        elif self.kind == TABLE_CALLS:
             self.kind, self.id, self.terms = WORK, r.long(), self.read_terms(r)
             [r.varint() for _ in range(5)]
             self.batch = visit_as_batch(self.terms, r, peer_names)

@@ -1,10 +1,13 @@
-"""Not a case: the bytes of a pulled walk's visits and of the replies to them (engine/wire/WalkEntry.java)."""
+"""Not a case: the bytes of a pulled walk's visits and of the replies to them (engine/wire/WalkEntry.java).
+
+The member names an old wire version, so origins send it TableCalls. It sends both those and Visits.
+"""
 
 import hashlib
 import random
 from dataclasses import dataclass
 
-from member import NOTE_BYTES, REPORT, VISIT, Attempt, Message, Reader, blob, goal, load_note, long, row, varint
+from member import NOTE_BYTES, REPORT, TABLE_CALLS, VISIT, VISIT_REPLY, Attempt, Message, Reader, blob, goal, load_note, long, row, skip_peer_work, varint
 
 CALL, OFFER, CALLED, ANSWERED, KEPT, REFUSED = (1 << bit for bit in range(6))
 
@@ -29,13 +32,38 @@ def shape(relation: str, pattern: str, second: str, second_pattern: str) -> byte
 
 def visit(attempt: Attempt, its_shape: bytes, peer: int, parts: list[str], millis: int = 30_000) -> bytes:
     calls = b"".join(Entry(CALL | OFFER, peer, part).encode() for part in parts)
+    head = varint(random.getrandbits(30)) + b"\0" + blob(attempt.terms) + bytes(3) + varint(millis)
+    return attempt.frame(VISIT, head + blob(its_shape) + b"\0" + blob(calls) + bytes(2))
+
+
+def table_calls(attempt: Attempt, its_shape: bytes, peer: int, parts: list[str], millis: int = 30_000) -> bytes:
+    calls = b"".join(Entry(CALL | OFFER, peer, part).encode() for part in parts)
     head = long(random.getrandbits(48)) + blob(attempt.terms) + bytes(3) + varint(millis) + b"\0"
-    return attempt.frame(VISIT, head + blob(its_shape) + long(0) + long(0) + blob(calls))
+    return attempt.frame(TABLE_CALLS, head + blob(its_shape) + long(0) + long(0) + blob(calls))
+
+
+def calls_of_records(r: Reader) -> list[Entry]:
+    """`r` is at the start of a reply to a visit."""
+    for _ in range(6):
+        r.varint()
+    r.list(lambda: skip_peer_work(r))
+    r.list(lambda: (r.varint(), r.blob(), r.varint(), r.blob()))
+    r.varint()
+    entries, found = Reader(r.blob()), []
+    while entries.more():
+        _, _, record = entries.raw(1), entries.varint(), Reader(entries.blob())
+        if record.more():
+            record.blob()
+        while record.more():
+            found.append(Entry(CALL | OFFER, record.varint(), record.row()[0]))
+    return found
 
 
 def visited(frame: bytes) -> list[Entry]:
-    """The entries of a report, and none for any other frame."""
+    """The entries of a report, or the calls in the reply to a visit, and none for any other frame."""
     message, found = Message(0, frame), []
+    if message.kind == VISIT_REPLY:
+        return calls_of_records(message.rest)
     if message.kind != REPORT:
         return []
     r = message.rest
