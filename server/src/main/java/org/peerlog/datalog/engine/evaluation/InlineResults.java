@@ -39,7 +39,7 @@ final class InlineResults {
     }
   }
 
-  private record Result(Page answers, @Nullable IntList lookups) {}
+  private record Result(Page answers, @Nullable IntList lookups, Days days) {}
 
   InlineResults(MemoryAccount memory) {
     this.memory = memory;
@@ -55,18 +55,20 @@ final class InlineResults {
     } else {
       result.lookups.forEach(usage::dependOn);
     }
+    usage.days = usage.days.and(result.days);
     return result.answers;
   }
 
   /**
    * @param lookups at least those that the answers rest on; null if they are not known
+   * @param days at most those on which they hold, if the lookups are known
    */
-  void put(Plan plan, Value[] frame, Page found, @Nullable IntList lookups) {
+  void put(Plan plan, Value[] frame, Page found, @Nullable IntList lookups, Days days) {
     var call = new Call(plan, frame);
     List<Value> cells = Arrays.asList(found.cells()).subList(0, found.rows() * plan.answerWidth());
     long lookupBytes = lookups == null ? 0 : (long) Integer.BYTES * lookups.size();
     reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(cells) + lookupBytes);
-    answers.put(call, new Result(found, lookups));
+    answers.put(call, new Result(found, lookups, days));
   }
 
   /** Whether that call could not be finished inline, or too many others of its plan. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.ref.WeakReference;
 import java.util.BitSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.ast.Index;
@@ -21,6 +22,7 @@ import org.peerlog.datalog.plan.Step;
 import org.peerlog.datalog.plan.Target;
 import org.peerlog.datalog.store.KeyHashes;
 import org.peerlog.datalog.store.Page;
+import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Value;
 
 /**
@@ -66,6 +68,9 @@ abstract class Instruction {
                 new Other(branch, depth);
           };
       made.then = of(branch.next(), depth + 1);
+      if (readsToday(branch.step())) {
+        made = new Dated(branch.step(), made);
+      }
       made.sibling = first;
       first = made;
     }
@@ -74,6 +79,43 @@ abstract class Instruction {
 
   private static int slotOf(Operand operand) {
     return operand instanceof Operand.Slot(int slot) ? slot : NO_SLOT;
+  }
+
+  private static boolean readsToday(Step step) {
+    Stream<Operand> key = step instanceof Step.Lookup lookup ? lookup.key().stream() : Stream.of();
+    return Stream.concat(key, step.operands())
+        .flatMapToInt(Operand::slots)
+        .anyMatch(slot -> slot == Operand.Slot.TODAY.index());
+  }
+
+  /** Narrows the usage's {@link Days}, and then runs a step that reads {@code today}. */
+  private static final class Dated extends Instruction {
+    private final Instruction step;
+
+    /** Null unless the step only compares today with this. */
+    private final @Nullable Operand compared;
+
+    Dated(Step of, Instruction step) {
+      this.step = step;
+      Operand other =
+          !(of instanceof Step.Test test)
+              ? null
+              : test.left().equals(Operand.Slot.TODAY)
+                  ? test.right()
+                  : test.right().equals(Operand.Slot.TODAY) ? test.left() : null;
+      compared = other instanceof Operand.Slot || other instanceof Operand.Constant ? other : null;
+    }
+
+    @Override
+    void run(Value[] frame, Output out, Solver solver) {
+      Date today = solver.peer.query.today;
+      Usage usage = solver.usage;
+      usage.days =
+          compared == null
+              ? Days.only(today)
+              : usage.days.comparingAlike(today, compared.in(frame));
+      step.run(frame, out, solver);
+    }
   }
 
   private static final class Emit extends Instruction {

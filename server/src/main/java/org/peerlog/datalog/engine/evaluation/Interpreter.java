@@ -254,7 +254,7 @@ class Interpreter {
     Page answers = call.answers();
     if (usage.fuel - fuelBefore > CHEAP_FUEL
         && !ProgramExtension.installed().makesEachCallOnce(caller.plan.goal().relation())) {
-      peer.inlineResults().put(call.plan, frame, answers, /* lookups= */ null);
+      peer.inlineResults().put(call.plan, frame, answers, /* lookups= */ null, Days.ALL);
     } else if (recent.size() < RECENT_CALLS) {
       recent.add(call);
     } else {

@@ -55,6 +55,7 @@ public final class PeerContext {
   private Map<String, Long> proofSteps = Map.of();
   private boolean isReported = true;
   private boolean isOutOfFuel;
+  private final long epoch;
   private long unreportedEpoch;
   private long surveyedIndexes;
   private long emptyIndexes;
@@ -77,7 +78,8 @@ public final class PeerContext {
     this.peer = peer;
     this.id = peer.id();
     this.snapshot = snapshot;
-    this.unreportedEpoch = snapshot.epoch();
+    this.epoch = snapshot.epoch();
+    this.unreportedEpoch = epoch;
     this.planner = planner;
     this.onUnreportedWork = onUnreportedWork;
     noteWork();
@@ -154,7 +156,7 @@ public final class PeerContext {
 
   /** The next report is to give the version's epoch, as the first did. */
   public void repeatEpoch() {
-    unreportedEpoch = snapshot.epoch();
+    unreportedEpoch = epoch;
   }
 
   /** The work since the last report. */

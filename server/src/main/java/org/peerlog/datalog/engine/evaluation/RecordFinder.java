@@ -17,7 +17,7 @@ import org.peerlog.datalog.value.Value;
  *
  * <p>Invariant: as for the {@link Evaluator}, a remembered record is used only if it would be made
  * the same now. What other peers have told this one is part of its key, so it rests on no snapshot
- * but this peer's.
+ * but this peer's. The day is not: an entry has the {@link Days} on which it holds.
  */
 public final class RecordFinder {
   /** Each subgoal earns so much fuel for attempts that end in the tables all the same. */
@@ -54,17 +54,14 @@ public final class RecordFinder {
     workspace = peer.query.workspace;
     fuelToWaste = (long) FREE_FAILURES * peer.query.limits.inlineFuel();
     long generation = peer.snapshot.generation();
-    long day = peer.query.today.epochDay();
-    var key = new ByteWriter(32).putByte(Workspace.RECORD).putVarint(day);
+    var key = new ByteWriter(32).putByte(Workspace.RECORD);
     key.putVarint(generation >>> Integer.SIZE).putVarint(generation & 0xFFFF_FFFFL);
     key.putVarint(walked == null ? 0 : walked.serial());
     key.putVarint(second == null ? 0 : second.serial());
     Row projection = toSecond == null ? Row.EMPTY : toSecond.encoded();
     keyStart = key.putRow(projection).toArray();
     long plans = (long) shapeOf(walked) << Integer.SIZE ^ shapeOf(second);
-    seed =
-        projection.hash(
-            HashCommon.mix(HashCommon.mix(workspace.cache.seed() + generation) + day) + plans);
+    seed = projection.hash(HashCommon.mix(workspace.cache.seed() + generation) + plans);
   }
 
   private static int shapeOf(@Nullable Plan plan) {
@@ -92,6 +89,7 @@ public final class RecordFinder {
         && in.getByte() == wanted
         && in.getRow(workspace.view).equals(binding)
         && in.getRow(workspace.view).equals(told)
+        && Days.include(peer.query.today, in)
         && Basis.holdsAt(peer, in)) {
       workspace.countHit();
       return workspace.record.read(in, workspace.entry.array(), 0);
@@ -128,6 +126,7 @@ public final class RecordFinder {
     if (usage.isRepeatable
         && binding.length() + told.length() + body.size() < ExpansionCache.LARGEST_ENTRY_BYTES) {
       ByteWriter entry = workspace.newEntry(keyStart).putByte(wanted).putRow(binding).putRow(told);
+      usage.days.writeTo(entry);
       workspace.cache.put(
           placeOf(hash, told),
           Basis.write(usage, peer.snapshot.version(), binding, entry).putRaw(body.asRow()));

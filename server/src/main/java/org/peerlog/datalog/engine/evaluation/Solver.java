@@ -299,7 +299,8 @@ final class Solver extends Interpreter {
       call.allAnswers = found;
       cycleDepth = NO_CYCLE;
       if (usage.fuel - fuelBefore > CHEAP_FUEL && isOfUseToOtherSubgoals(call)) {
-        peer.inlineResults().put(call.plan, call.frame(), found, usage.lookupsIfRepeatable());
+        peer.inlineResults()
+            .put(call.plan, call.frame(), found, usage.lookupsIfRepeatable(), usage.days);
       }
     }
     cycleDepth = Math.min(cycleDepth, outerCycle);

@@ -42,6 +42,9 @@ final class Usage {
   /** As {@link Snapshot#keyHash}. They are complete only if the expansion is repeatable. */
   final IntArrayList lookups = new IntArrayList(16);
 
+  /** Only a {@link Solver} narrows them. */
+  Days days = Days.ALL;
+
   final List<OwnReads.Read> ownReads = new ArrayList<>(0);
 
   private final MemoryAccount memory;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.StoreSettings;
 import org.peerlog.datalog.store.Write;
+import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
@@ -166,6 +168,59 @@ class RecordFinderTest {
     assertThat(answers(query(store.lastVersion()), "later", "r4980")).hasSize(20);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "on(P, D) :- due(P, D), D >= today.",
+        "on(P, D) :- due(P, D), today > D.",
+        "on(P, D) :- due(P, D), D != today.",
+        "on(P, 1) :- due(P, today).",
+        "on(P, 1) :- due(P, _), not due(P, today).",
+        "on(P, today) :- due(P, _).",
+        "on(P, D) :- due(P, D), D < today + 3.",
+        "on(P, N) :- due(P, D), N = D - today.",
+        "on(P, 1) :- due(P, _), today < 1970-01-15.",
+        "on(P, N) :- due(P, _), N = count { D : due(P, D), D <= today }.",
+        "on(P, D) :- due(P, D), before(D, today). .mode before(+, +). before(A, B) :- A < B.",
+        ".mode on(+, ?). on(_P, N) :- N = count { Q, D : due(Q, D), D < today }."
+      })
+  void aRememberedRecordIsWhatThatDayWouldMake(String rules) {
+    var random = new SplittableRandom(rules.hashCode());
+    write(new Write.Rules(RULES + ".decl due(part: text, day: date). " + rules));
+    List<Value[]> facts = new ArrayList<>();
+    for (int i = 0; i < 90; i++) {
+      facts.add(new Value[] {Value.of("p" + i / 2), day(random.nextInt(30))});
+    }
+    write(new Write.Facts(Map.of(), Map.of("due", facts), OptionalLong.empty()));
+
+    for (int asking = 0; asking < 300; asking++) {
+      Date today = day(random.nextInt(32));
+      PeerContext remembering = query(store.lastVersion(), today, workspace);
+      PeerContext fresh =
+          query(store.lastVersion(), today, new Workspace(new ExpansionCache(1 << 12, 1)));
+      for (int left = 3; left > 0; left--) {
+        String part = "p" + random.nextInt(6);
+        assertThat(answers(remembering, "on", part)).isEqualTo(answers(fresh, "on", part));
+      }
+    }
+  }
+
+  @Test
+  void aRecordOutlastsMidnightUntilADateThatItWasComparedWith() {
+    write(new Write.Rules(RULES + "on(P, ok) :- certificate(P, _), today <= 1970-01-11."));
+    for (int today = 0; today < 20; today++) {
+      PeerContext query = query(store.lastVersion(), day(today), workspace);
+      assertThat(answers(query, "valid", "bolt")).hasSize(1);
+      assertThat(answers(query, "on", "bolt")).hasSize(today <= 10 ? 1 : 0);
+    }
+
+    assertThat(cache.misses.sum()).as("one, and before, on and after that date").isEqualTo(4);
+  }
+
+  private static Date day(int epochDay) {
+    return requireNonNull(Date.ofEpochDay(epochDay));
+  }
+
   private void add(String relation, String... cells) {
     write(new Write.Facts(Map.of(), Map.of(relation, fact(cells)), OptionalLong.empty()));
   }
@@ -179,15 +234,19 @@ class RecordFinderTest {
   }
 
   private PeerContext query(long version) {
+    return query(version, Dates.TODAY, workspace);
+  }
+
+  private PeerContext query(long version, Date today, Workspace used) {
     var peer = new Peer(0, Value.of("a"), 0, 1);
     var query =
         new QueryContext(
             new Directory(1, List.of(), List.of()),
             peer,
-            Dates.TODAY,
+            today,
             EngineLimits.usual(0),
             new MemoryBudget(1 << 28).open(new Asker(0, "tester")),
-            workspace);
+            used);
     Snapshot snapshot = ((Reading.Ready) store.snapshot(version, store.lastVersion())).snapshot();
     return new PeerContext(query, peer, snapshot, Planner.of(snapshot.program()), _ -> {});
   }
