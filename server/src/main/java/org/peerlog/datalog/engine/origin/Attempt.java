@@ -26,6 +26,7 @@ import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Pulling;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Value;
@@ -34,7 +35,7 @@ import org.peerlog.datalog.value.Value;
  * One try at a query, along one route, from its first message until its ledger is settled and its
  * {@link AttemptWalk}, if it has one, is over.
  */
-final class Attempt {
+final class Attempt implements AttemptWalk.Host {
 
   /**
    * The news of a good end waits to share packets if it is for more nodes, or the origin is busy.
@@ -42,7 +43,6 @@ final class Attempt {
   private static final int FEW_NODES = 16;
 
   final long id;
-  final byte[] terms;
   final Route route;
   final long startedAt;
   final boolean isAsWritten;
@@ -53,8 +53,9 @@ final class Attempt {
   private final Directory directory;
   private final long query;
   private final long deadline;
-  private final Shared shared;
+  private final MemoryAccount memory;
   private final ResultCollector results;
+  private final byte[] terms;
   private final long firstId;
   private final Ledger ledger = new Ledger();
   private final BatchRelay batchRelay;
@@ -88,7 +89,7 @@ final class Attempt {
     this.context = context;
     this.query = shared.query;
     this.deadline = shared.deadline;
-    this.shared = shared;
+    this.memory = shared.memory;
     this.results = shared.results;
     this.blame = shared.blame;
     this.subgoals = subgoals;
@@ -115,9 +116,15 @@ final class Attempt {
         new Message.Work(query, id, first, terms, CriticalPath.START, millisLeft, new byte[0]),
         question,
         subgoals == null ? null : this::startWalk);
+    // A walk's visits bring their own, and would otherwise have a site opened on every node.
+    boolean resumesWalk = subgoals != null && subgoals.hasBegun();
     for (int node : pins.keySet()) {
-      nodes.add(node);
-      send(node, new Message.VersionPins(query, id, terms, millisLeft, pins.get(node)));
+      if (!resumesWalk
+          || node == context.node()
+          || context.wireVersion(node) < Visit.FIRST_WIRE_VERSION) {
+        nodes.add(node);
+        send(node, new Message.VersionPins(query, id, terms, millisLeft, pins.get(node)));
+      }
     }
   }
 
@@ -352,7 +359,8 @@ final class Attempt {
     return awaited.debts();
   }
 
-  boolean hasOutstanding(int sender, int receiver) {
+  @Override
+  public boolean hasOutstanding(int sender, int receiver) {
     return ledger.hasOutstanding(sender, receiver);
   }
 
@@ -380,27 +388,31 @@ final class Attempt {
     return told;
   }
 
-  /** Enters a message of the origin's in the ledger, and returns its id. */
-  long produce(int node, List<Integer> peers) {
+  @Override
+  public long produce(int node, List<Integer> peers) {
     ledger.produce(context.node(), Message.Produced.of(nextId, node, 0, peers));
     nodes.add(node);
     return nextId++;
   }
 
-  byte[] termsFor(int node) {
+  @Override
+  public byte[] termsFor(int node) {
     return ledger.hasHeardFrom(node) && !nodes.mayHaveRestarted(node) ? Terms.KNOWN : terms;
   }
 
-  /** The versions of that node's peers that earlier attempts have seen, unless in the terms. */
-  List<Message.Version> pinsAt(int node) {
+  @Override
+  public List<Message.Version> pinsAt(int node) {
     return pins.getOrDefault(node, List.of());
   }
 
-  boolean isAbsent(Peer peer) {
-    return absent.containsKey(peer.id());
+  @Override
+  public void unreachable(int caller, Peer peer) {
+    if (!absent.containsKey(peer.id())) {
+      fail(caller, Missing.unreachable(peer));
+    }
   }
 
-  void fail(int sender, Missing failure) {
+  private void fail(int sender, Missing failure) {
     Missing reported = blame.reported(failure, sender, route);
     missing.add(reported);
     if (reported.isUnreachable()
@@ -413,7 +425,10 @@ final class Attempt {
 
   /** The origin's site calls this in a slice, and so reports afterwards. */
   private void startWalk(WalkStart start) {
-    walk = new AttemptWalk(context, this, shared, directory, start, requireNonNull(subgoals));
+    var setting =
+        new AttemptWalk.Setting(
+            query, id, terms, route, directory, startedAt, deadline, memory, results.rows(), nodes);
+    walk = new AttemptWalk(context, this, setting, start, requireNonNull(subgoals));
     if (!hasAbandonedWalk()) {
       walk.visitUntaken();
     }
@@ -469,8 +484,8 @@ final class Attempt {
         : witness;
   }
 
-  /** See {@link PathRelay#adopt}. */
-  boolean adoptChecked(int peer) {
+  @Override
+  public boolean adoptChecked(int peer) {
     return paths.adopt(peer, (node, version) -> results.adopt(node, version, context.directory()));
   }
 
@@ -482,11 +497,13 @@ final class Attempt {
     }
   }
 
-  long millisLeft() {
+  @Override
+  public long millisLeft() {
     return Math.max(0, deadline - context.nowMillis());
   }
 
-  void send(int node, Message message) {
+  @Override
+  public void send(int node, Message message) {
     results.addFrame(context.send(node, message));
   }
 }

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
-import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.path.WalkPaths;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.CriticalPath;
@@ -14,13 +13,14 @@ import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Joins the parts of an {@link Attempt}'s walk: replies and reports go to the {@link PulledWalk}
- * and the {@link WalkPaths}, what those find due goes to the {@link VisitQueues}, and what leaves
- * them becomes frames.
+ * Joins the parts of an attempt's walk: replies and reports go to the {@link PulledWalk} and the
+ * {@link WalkPaths}, what those find due goes to the {@link VisitQueues}, and what leaves them
+ * becomes frames.
  *
  * <p>Invariant: the walk is over when no visit is out, no call is due, and the ledger is settled. A
  * visit is outside the ledger, since its reply leaves nothing in its node's hands.
@@ -30,9 +30,8 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   final VisitQueues visits;
 
   private final CoordinatorContext context;
-  private final Attempt attempt;
-  private final Attempt.Shared shared;
-  private final Directory directory;
+  private final Host host;
+  private final Setting of;
   private @Nullable WalkPaths paths;
 
   /** That of the reply or the report which is being taken. */
@@ -41,20 +40,50 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   private long takenAt;
   private boolean hasOtherVersion;
 
-  AttemptWalk(
-      CoordinatorContext context,
-      Attempt attempt,
-      Attempt.Shared shared,
+  /** The attempt that it is a part of. */
+  record Setting(
+      long query,
+      long attempt,
+      byte[] terms,
+      Route route,
       Directory directory,
-      WalkStart start,
-      WalkSubgoals subgoals) {
+      long startedAt,
+      long deadline,
+      MemoryAccount memory,
+      SentRows rows,
+      InvolvedNodes nodes) {}
+
+  interface Host {
+    void send(int node, Message message);
+
+    long millisLeft();
+
+    /** Enters a message of the origin's in the ledger, and returns its id. */
+    long produce(int node, List<Integer> peers);
+
+    boolean hasOutstanding(int sender, int receiver);
+
+    /** For a message to that node's site, which may have them already. */
+    byte[] termsFor(int node);
+
+    /** The versions of that node's peers that earlier attempts have seen, unless in the terms. */
+    List<Message.Version> pinsAt(int node);
+
+    /** That peer's reply to a check has been followed. False if the query has another version. */
+    boolean adoptChecked(int peer);
+
+    /** See {@link PulledWalk.Listener#unreachable}. */
+    void unreachable(int caller, Peer peer);
+  }
+
+  AttemptWalk(
+      CoordinatorContext context, Host host, Setting of, WalkStart start, WalkSubgoals subgoals) {
     this.context = context;
-    this.attempt = attempt;
-    this.shared = shared;
-    this.directory = directory;
+    this.host = host;
+    this.of = of;
     PullPolicy policy = context.pullPolicy();
     long narrowMillis =
-        policy.narrowMillis(context.load(), directory.nodes().size(), attempt.millisLeft());
+        policy.narrowMillis(context.load(), of.directory.nodes().size(), host.millisLeft());
     visits =
         new VisitQueues(
             this,
@@ -62,18 +91,10 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
             new VisitQueues.Pace(
                 context.node(),
                 policy.isNetworkSlow(),
-                attempt.startedAt + narrowMillis,
-                shared.deadline(),
+                of.startedAt + narrowMillis,
+                of.deadline,
                 context.limits()));
-    records =
-        new PulledWalk(
-            start,
-            subgoals,
-            directory,
-            attempt.route,
-            shared.memory(),
-            shared.results().rows(),
-            this);
+    records = new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.rows, this);
   }
 
   /** See {@link PulledWalk#visitUntaken}. */
@@ -129,13 +150,13 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   private WalkPaths paths() {
     if (paths == null) {
-      paths = new WalkPaths(context.hints(), link -> nodeOf(link.peer()), shared.memory(), this);
+      paths = new WalkPaths(context.hints(), link -> nodeOf(link.peer()), of.memory, this);
     }
     return paths;
   }
 
   private int nodeOf(int peer) {
-    return directory.peer(peer) instanceof Peer known ? attempt.route.nodeOf(known) : Route.NOWHERE;
+    return of.directory.peer(peer) instanceof Peer known ? of.route.nodeOf(known) : Route.NOWHERE;
   }
 
   @Override
@@ -145,7 +166,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public boolean reached(int peer, Row binding) {
-    hasOtherVersion |= !attempt.adoptChecked(peer);
+    hasOtherVersion |= !host.adoptChecked(peer);
     return !hasOtherVersion && records.takeLink(peer, binding);
   }
 
@@ -157,7 +178,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   /** One frame at a time may always go, since others have then congested the link. */
   @Override
   public boolean isCongested(int node) {
-    return context.links().isCongested(node) && attempt.hasOutstanding(context.node(), node);
+    return context.links().isCongested(node) && host.hasOutstanding(context.node(), node);
   }
 
   @Override
@@ -168,19 +189,19 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
       List<Visit.Check> checks,
       CriticalPath path,
       boolean isLong) {
-    attempt.nodes.sentVisit(node, !calls.isEmpty(), !checks.isEmpty(), context.nowMillis());
-    attempt.send(
+    of.nodes.sentVisit(node, !calls.isEmpty(), !checks.isEmpty(), context.nowMillis());
+    host.send(
         node,
         new Visit(
-            shared.query(),
-            attempt.id,
+            of.query,
+            of.attempt,
             id,
-            attempt.terms,
+            of.terms,
             path,
-            attempt.millisLeft(),
+            host.millisLeft(),
             isLong,
             records.shape,
-            attempt.pinsAt(node),
+            host.pinsAt(node),
             calls.takeEntries(),
             checks,
             context.takeEndedQueries(node)));
@@ -188,15 +209,15 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public void callTables(int node, SentCalls calls, CriticalPath path) {
-    attempt.send(
+    host.send(
         node,
         new Message.TableCalls(
-            shared.query(),
-            attempt.id,
-            attempt.produce(node, calls.peers()),
-            attempt.termsFor(node),
+            of.query,
+            of.attempt,
+            host.produce(node, calls.peers()),
+            host.termsFor(node),
             path,
-            attempt.millisLeft(),
+            host.millisLeft(),
             /* isWide= */ false,
             records.shape,
             records.start.address().inbox(),
@@ -206,10 +227,10 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public void batchForTables(byte[] batch) {
-    long message = attempt.produce(context.node(), List.of(AwaitedPeers.ANY_PEER));
+    long message = host.produce(context.node(), List.of(AwaitedPeers.ANY_PEER));
     context.deliver(
         context.node(),
-        new Message.Work(shared.query(), attempt.id, message, attempt.terms, takenPath, 0, batch));
+        new Message.Work(of.query, of.attempt, message, of.terms, takenPath, 0, batch));
   }
 
   @Override
@@ -229,8 +250,6 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public void unreachable(int caller, Peer peer) {
-    if (!attempt.isAbsent(peer)) {
-      attempt.fail(caller, Missing.unreachable(peer));
-    }
+    host.unreachable(caller, peer);
   }
 }

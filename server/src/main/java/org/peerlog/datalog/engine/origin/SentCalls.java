@@ -1,7 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.value.ByteWriter;
@@ -13,6 +12,7 @@ final class SentCalls {
   private final WalkSubgoals subgoals;
   private final int[] numbers;
   private final byte[] parts;
+  private final IntArrayList peers = new IntArrayList(2);
   private ByteWriter entries;
   private int size;
 
@@ -26,6 +26,9 @@ final class SentCalls {
   void add(int number, int askedParts) {
     numbers[size] = number;
     parts[size++] = (byte) askedParts;
+    if (!peers.contains(subgoals.peerOf(number))) { // A node has few.
+      peers.add(subgoals.peerOf(number));
+    }
     entries.putByte(askedParts).putRaw(subgoals.subgoal(number));
   }
 
@@ -55,11 +58,7 @@ final class SentCalls {
 
   /** Each once. */
   List<Integer> peers() {
-    var peers = new BitSet();
-    for (int place = 0; place < size; place++) {
-      peers.set(subgoals.peerOf(numbers[place]));
-    }
-    return IntArrayList.toList(peers.stream());
+    return peers;
   }
 
   int number(int place) {

@@ -111,6 +111,10 @@ final class WalkSubgoals {
     }
   }
 
+  boolean hasBegun() {
+    return walk != null;
+  }
+
   int peerOf(int number) {
     return states.get(number) >>> PEER_SHIFT;
   }
