@@ -35,8 +35,8 @@ final class VisitQueues {
   /** Whatever a node's credit is. */
   private static final int MOST_CALLS = 16_384;
 
-  /** A walk is large once it has had the calls of so many full visits. */
-  private static final int LARGE_WALK_VISITS = 16;
+  /** And over this, the calls that make a walk large, usually 4,096. */
+  private static final int LARGE_WALK_DIVISOR = 256;
 
   private static final long LONG_WALK_WAIT_MILLIS = 1000;
 
@@ -251,7 +251,7 @@ final class VisitQueues {
   }
 
   private boolean isLong(long now) {
-    return callsAdded > (long) LARGE_WALK_VISITS * fullCalls
+    return callsAdded > pace.limits.batchBytes() / LARGE_WALK_DIVISOR
         && pace.deadline - now > pace.limits.longWalkMillis();
   }
 
