@@ -47,6 +47,7 @@ import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Writes;
 import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.rules.SupplyLoops;
 import org.peerlog.supply.sweep.SweepGuard;
 
 /**
@@ -58,18 +59,17 @@ import org.peerlog.supply.sweep.SweepGuard;
  * <p>Arguments: the number of nodes, and then any number of runs, each as "rate,round
  * trip,jitter,loss,resend,audits", such as "100,40,10,0.5,200,600". Times are in milliseconds, and
  * the loss is a percentage. Each run asks new audits, so only the first is cold. Between runs,
- * "rest" waits until no frame has been sent for a while, and "forget,N" restarts node N without its
- * paths.
+ * "wait,S" lets S seconds pass and says how many loops are then known, and "forget,N" restarts node
+ * N without its paths.
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
- * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dmodes=true}
- * gives the audit the modes of the standard rules. {@code -Dstream} chooses the first run's audits,
- * and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the machines unequal. {@code
- * -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first
- * on its link in a turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its
- * subject's maker, and {@code -Dcertifiers=false} has no member ask one. A seventh number in a run
- * is the stream of its audits, so that a run can repeat an earlier one.
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit or a probe. {@code
+ * -Dprobes=false} leaves the learning to the audits. {@code -Dmodes=true} gives the audit the modes
+ * of the standard rules. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects}
+ * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
+ * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
+ * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no member ask one. A seventh number in a run is the stream of its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -83,7 +83,12 @@ public final class RelayBenchmark implements Snapshots {
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
   private static final PathSettings PATHS =
-      PATHS_BYTES == 0 ? PathSettings.OFF : PathSettings.of(PATHS_BYTES, PathSettings.USUAL_DEEP);
+      PATHS_BYTES == 0
+          ? PathSettings.OFF
+          : PathSettings.of(PATHS_BYTES, PathSettings.USUAL_DEEP)
+              .withProbes(
+                  SupplyLoops.PROBE_STARTS,
+                  Boolean.parseBoolean(System.getProperty("probes", "true")));
   private static final String MODES =
       Boolean.getBoolean("modes") ? ".mode source(+, ?, ?). .mode status(+, ?)." : "";
   private static final Audits.Subjects SUBJECTS =
@@ -104,7 +109,7 @@ public final class RelayBenchmark implements Snapshots {
   private final Writes writes = new Writes(WORLD);
   private final List<Program> programs = new ArrayList<>();
   private final Directory directory;
-  private double roundTrip;
+  private double roundTrip = 40;
   private double jitter;
   private double loss;
   private double resend;
@@ -113,7 +118,7 @@ public final class RelayBenchmark implements Snapshots {
   private long made;
   private long frames;
   private long packets;
-  private long lastFrameAt;
+  private long bytes;
 
   private record Event(long micros, long number, Runnable action) {}
 
@@ -165,8 +170,8 @@ public final class RelayBenchmark implements Snapshots {
     }
     Map<Hints.Event, Long> before = pathEvents();
     String result =
-        words[0].equals("rest")
-            ? rest()
+        words[0].equals("wait")
+            ? waitFor(Long.parseLong(words[1]))
             : measure(Arrays.stream(words).mapToDouble(Double::parseDouble).toArray());
     Map<Hints.Event, Long> counts = pathEvents();
     counts.replaceAll((event, count) -> count - before.getOrDefault(event, 0L));
@@ -184,9 +189,19 @@ public final class RelayBenchmark implements Snapshots {
                 >> 10);
   }
 
-  private String rest() {
-    runWhile(() -> micros < lastFrameAt + 60_000_000);
-    return "the last frame was at %d s".formatted(lastFrameAt / 1_000_000);
+  private String waitFor(long seconds) {
+    long until = micros + seconds * 1_000_000;
+    frames = 0;
+    bytes = 0;
+    machines.forEach(each -> each.busyMicros = 0);
+    at(until, () -> {});
+    runWhile(() -> micros < until);
+    return "%s; %d frames, %d KB; the busiest node worked %d ms"
+        .formatted(
+            KnownLoops.of(WORLD, machines.stream().flatMap(each -> each.hints.links().stream())),
+            frames,
+            bytes >> 10,
+            machines.stream().mapToLong(each -> each.busyMicros).max().orElseThrow() / 1000);
   }
 
   private String measure(double[] run) {
@@ -324,7 +339,7 @@ public final class RelayBenchmark implements Snapshots {
     }
 
     void restart() {
-      hints = PathForgeries.hints(PATHS, node, () -> 0);
+      hints = PathForgeries.hints(PATHS, node, () -> micros / 1000);
       Map<Program, Planner> planners = new HashMap<>();
       var context =
           new SiteContext(
@@ -339,6 +354,7 @@ public final class RelayBenchmark implements Snapshots {
               new ExpansionCache(2 << 20, node),
               hints);
       engine = new Engine(context, this);
+      planTurn();
     }
 
     void submit(Runnable event) {
@@ -350,7 +366,7 @@ public final class RelayBenchmark implements Snapshots {
     public void send(int to, byte[] frame) {
       frames++;
       framesByKind.merge(Codec.decode(frame).getClass().getSimpleName(), 1L, Long::sum);
-      lastFrameAt = micros;
+      bytes += frame.length;
       spendOnFrame(writtenTo.add(to));
       double millis = (roundTrip + random.nextDouble() * jitter) / 2;
       millis += random.nextDouble() < loss ? resend : 0;
@@ -391,6 +407,16 @@ public final class RelayBenchmark implements Snapshots {
       return (int) Math.min(100, 100 * recentMicros / BUSY_MEMORY_MICROS);
     }
 
+    /** Time stands still during a slice, so this also counts the slice into the rest after it. */
+    @Override
+    public long workMillis() {
+      return (micros + 3 * VISIT_MICROS * hints.count(Hints.Event.PROBES) / 2) / 1000;
+    }
+
+    private long learningMicros() {
+      return VISIT_MICROS * (hints.count(Hints.Event.VISITS) + hints.count(Hints.Event.PROBES));
+    }
+
     private void count(long cost) {
       busyMicros += cost;
       recentMicros = cost + recentMicros * Math.exp((countedAt - micros) / BUSY_MEMORY_MICROS);
@@ -422,9 +448,9 @@ public final class RelayBenchmark implements Snapshots {
       while (arrivals.poll() instanceof Runnable arrival) {
         arrival.run();
       }
-      long visits = hints.count(Hints.Event.VISITS);
+      long before = learningMicros();
       engine.work();
-      spend(VISIT_MICROS * (hints.count(Hints.Event.VISITS) - visits));
+      spend(learningMicros() - before);
       isTurnPlanned = false;
       if (engine.hasWork()) {
         planTurn();

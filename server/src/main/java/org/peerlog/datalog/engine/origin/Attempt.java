@@ -232,8 +232,8 @@ final class Attempt implements AttemptWalk.Host {
     }
   }
 
-  /** Returns false if the query has another version of one of those peers. */
-  private boolean take(int sender, List<Message.PeerWork> peers, List<Message.Failure> failures) {
+  @Override
+  public boolean take(int sender, List<Message.PeerWork> peers, List<Message.Failure> failures) {
     if (!results.add(sender, peers, context.directory())) {
       return false;
     }

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import org.peerlog.datalog.engine.wire.LinkRecords;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
@@ -32,6 +33,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   private final CoordinatorContext context;
   private final Host host;
   private final Setting of;
+  private final WalkSubgoals subgoals;
   private @Nullable WalkPaths paths;
 
   /** That of the reply or the report which is being taken. */
@@ -72,6 +74,9 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
     /** That peer's reply to a check has been followed. False if the query has another version. */
     boolean adoptChecked(int peer);
 
+    /** What a node has done. Returns false if the query has another version of such a peer. */
+    boolean take(int sender, List<Message.PeerWork> peers, List<Message.Failure> failures);
+
     /** See {@link PulledWalk.Listener#unreachable}. */
     void unreachable(int caller, Peer peer);
   }
@@ -81,6 +86,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
     this.context = context;
     this.host = host;
     this.of = of;
+    this.subgoals = subgoals;
     PullPolicy policy = context.pullPolicy();
     long narrowMillis =
         policy.narrowMillis(context.load(), of.directory.nodes().size(), host.millisLeft());
@@ -165,9 +171,20 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   }
 
   @Override
-  public boolean reached(int peer, Row binding) {
+  public boolean reached(int peer, Row binding, @Nullable LinkRecords given) {
     hasOtherVersion |= !host.adoptChecked(peer);
-    return !hasOtherVersion && records.takeLink(peer, binding);
+    int number = hasOtherVersion || records.isAbandoned() ? -1 : records.wantLink(peer, binding);
+    if (number >= 0 && given != null && given.work().peer() == peer && subgoals.isWhollyUntaken(number)) {
+      hasOtherVersion = !host.take(nodeOf(peer), List.of(given.work()), List.of());
+      try {
+        if (!hasOtherVersion) {
+          records.takeLink(number, given.entries());
+        }
+      } catch (MalformedException _) {
+        throw new FaultException(new FaultCause.LinkLost(nodeOf(peer)));
+      }
+    }
+    return number >= 0;
   }
 
   @Override

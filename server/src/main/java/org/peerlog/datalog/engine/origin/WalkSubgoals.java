@@ -131,6 +131,10 @@ final class WalkSubgoals {
     return (states.get(number) & part) != 0;
   }
 
+  boolean isWhollyUntaken(int number) {
+    return untakenParts(states.get(number)) == BOTH;
+  }
+
   boolean isDone(int number, int part) {
     return (states.get(number) & (part << DONE_SHIFT)) != 0;
   }
