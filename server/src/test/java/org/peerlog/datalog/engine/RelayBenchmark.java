@@ -69,7 +69,9 @@ import org.peerlog.supply.sweep.SweepGuard;
  * of the standard rules. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects}
  * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
  * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
- * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no member ask one. A seventh number in a run is the stream of its audits, so that a run can repeat an earlier one.
+ * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and
+ * {@code -Dcertifiers=false} has no member ask one. A seventh number in a run is the stream of its
+ * audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);

@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine.origin;
 
-import org.peerlog.datalog.engine.wire.LinkRecords;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
@@ -10,6 +9,7 @@ import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
+import org.peerlog.datalog.engine.wire.LinkRecords;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.Visit;
@@ -174,7 +174,10 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   public boolean reached(int peer, Row binding, @Nullable LinkRecords given) {
     hasOtherVersion |= !host.adoptChecked(peer);
     int number = hasOtherVersion || records.isAbandoned() ? -1 : records.wantLink(peer, binding);
-    if (number >= 0 && given != null && given.work().peer() == peer && subgoals.isWhollyUntaken(number)) {
+    if (number >= 0
+        && given != null
+        && given.work().peer() == peer
+        && subgoals.isWhollyUntaken(number)) {
       hasOtherVersion = !host.take(nodeOf(peer), List.of(given.work()), List.of());
       try {
         if (!hasOtherVersion) {

@@ -1,8 +1,8 @@
 package org.peerlog.datalog.engine.path;
 
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.LinkRecords;
-import java.util.function.ToIntFunction;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
@@ -65,7 +65,8 @@ public final class WalkPaths {
           (step, nonce, reply) ->
               hints.tickets().unlockOpenLink(step.ticket(), nonce, reply)
                           instanceof Tickets.OpenLink link
-                      && listener.reached(step.check().link().peer(), link.binding(), link.records())
+                      && listener.reached(
+                          step.check().link().peer(), link.binding(), link.records())
                   ? link.called()
                   : null);
     }
