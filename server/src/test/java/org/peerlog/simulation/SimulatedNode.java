@@ -214,6 +214,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     if (--crashes == 0) {
       // Nothing that was sent to it while it was down can reach it now.
       incarnation++;
+      if (startsProbes()) {
+        ring();
+      }
     }
   }
 
@@ -275,7 +278,8 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     copies.isInTurn = false;
   }
 
-  private void ring() {
+  /** Has the engine say when it next wants to wake. */
+  void ring() {
     alarmAt = Long.MAX_VALUE;
     handle(_ -> {});
   }
@@ -286,6 +290,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   boolean hasNoTables() {
     return footprint().equals(NOTHING);
+  }
+
+  /** It then looks for writes every second. */
+  boolean startsProbes() {
+    return pathSettings.startsProbes();
   }
 
   boolean hasTimers() {

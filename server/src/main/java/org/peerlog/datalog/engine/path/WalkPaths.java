@@ -1,6 +1,8 @@
 package org.peerlog.datalog.engine.path;
 
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.wire.LinkRecords;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
@@ -10,7 +12,7 @@ import org.peerlog.datalog.value.Row;
 
 /**
  * Follows paths for a walk, at its origin. Hints and {@link LinkChecks} ride in visits and their
- * replies. A reply that opens shows its link's subgoal, which the walk then calls like any other.
+ * replies. A reply that opens shows its link's subgoal, and its record if that is small.
  */
 public final class WalkPaths {
   private static final Search THE_WALK = new Search(0, 0);
@@ -29,7 +31,7 @@ public final class WalkPaths {
      *
      * @param binding whose width has not been checked
      */
-    boolean reached(int peer, Row binding);
+    boolean reached(int peer, Row binding, @Nullable LinkRecords records);
   }
 
   public WalkPaths(
@@ -63,7 +65,8 @@ public final class WalkPaths {
           (step, nonce, reply) ->
               hints.tickets().unlockOpenLink(step.ticket(), nonce, reply)
                           instanceof Tickets.OpenLink link
-                      && listener.reached(step.check().link().peer(), link.binding())
+                      && listener.reached(
+                          step.check().link().peer(), link.binding(), link.records())
                   ? link.called()
                   : null);
     }
