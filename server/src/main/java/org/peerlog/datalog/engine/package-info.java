@@ -6,6 +6,7 @@
  *
  * <ul>
  *   <li>How long a site lives: 30 s after its origin last renewed its lease, and at most a day.
+ *   <li>How long an attempt that has had only visits is remembered: 2 to 4 s after its last.
  *   <li>Their memory: The account of the member that asked. A full node takes from the largest
  *       member first, and refuses new sites of a token that holds much.
  *   <li>Their effect on admission: All that one node has sent or originated counts as one member's,

@@ -3,7 +3,11 @@
  * {@code evaluation} runs rules, {@code table} remembers subgoals and joins their answers, and
  * {@code exchange} sends batches and reports.
  *
- * <p>A binding that comes from another node takes this path:
+ * <p>A walk's subgoals come in visits, which need no site. The {@link
+ * org.peerlog.datalog.engine.site.VisitServer} queues them, and a {@code VisitRun} copies their
+ * records into one reply. The few that have no record come again, to the site's {@code WalkTables}.
+ *
+ * <p>Any other binding that comes from another node takes this path:
  *
  * <ol>
  *   <li>The {@link org.peerlog.datalog.engine.site.Site} takes its message from the queue.
@@ -36,7 +40,10 @@
  *   <li>{@code Outbox.everFailed}, {@code causes} and {@code failures}: the site's account.
  *   <li>An expansion's effects, errors and paused loops: the fuel of one expansion; beyond 64 KiB,
  *       the site's account.
- *   <li>{@code LocalWalk}, {@code Visits.walks}, {@code PeerContext.taken}: the site's account.
+ *   <li>{@code VisitServer}, {@code VisitRun}, {@code WalkTables}, {@code PeerContext.taken}: the
+ *       site's account. A reply ends at 240 KiB and one record.
+ *   <li>{@code ReachedSubgoals}: 262,144, in the site's account. A long walk adds none, and its
+ *       paths and its {@code InlineResults} are dropped at 256 KiB and 1 MiB.
  *   <li>{@code Consults}: the site's account; at most 4 calls for a subgoal, and 1 KiB of answers
  *       for each.
  *   <li>A {@code Solver}'s calls and answers: the fuel of one inline call, and 256 steps of
