@@ -71,6 +71,11 @@ public final class SweepGuard implements BindingMeter {
   }
 
   @Override
+  public boolean mayCharge(Goal goal) {
+    return PartNumbers.isAskedByNumber(goal);
+  }
+
+  @Override
   public void noteCall(Goal goal, long inbox) {
     billedParts.noteCall(goal, inbox);
   }

@@ -2,6 +2,8 @@ package org.peerlog.datalog.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,10 +13,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.engine.wire.Batch;
+import org.peerlog.datalog.engine.wire.BatchReader;
+import org.peerlog.datalog.engine.wire.CallHeaders;
 import org.peerlog.datalog.engine.wire.Codec;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.WalkEntry;
+import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
@@ -239,6 +246,32 @@ class LocalWalkTest {
 
     assertThat(peers.finish(answer).missing()).containsExactly("c denied");
     assertThat(peers.heardBy('a')).doesNotContain("secret");
+  }
+
+  /** A maker may have forgotten its visits by then, and would take those numbers for guesses. */
+  @Test
+  void theOriginVouchesForEachPartOfItsWalkThatItAsksAboutAgain() {
+    String maker =
+        SOURCE + ".export component. component(1, 2, c). status(1, ok). status(2, ok).";
+    var peers = new Peers("", BUYER, maker);
+    peers.tamper(this::noted);
+
+    assertThat(peers.asOwner("?- source@b(0, P, M), status@M(P, S), component@M(P, C, _).").rows())
+        .containsExactly("1 c ok 2");
+    List<String> vouched = new ArrayList<>();
+    InvocationHandler handler =
+        (_, entry, arguments) ->
+            entry.getName().equals("vouched") && vouched.add(arguments[2].toString());
+    var receiver =
+        (Batch)
+            Proxy.newProxyInstance(Batch.class.getClassLoader(), new Class<?>[] {Batch.class}, handler);
+    var headers = new CallHeaders(new MemoryBudget(1 << 20).open(new Asker(0, "tester")));
+    for (Message message : sent) {
+      if (message instanceof Message.Work work) {
+        BatchReader.read(work.batch(), headers, receiver);
+      }
+    }
+    assertThat(vouched).contains("[1]", "[2]");
   }
 
   private Message noted(Message message) {

@@ -27,6 +27,11 @@ public interface BindingMeter {
     return false;
   }
 
+  /** Whether they may be at any peer, as far as the goal alone tells. */
+  default boolean mayCharge(Goal goal) {
+    return false;
+  }
+
   /** Why the call is denied, or null if it may go on. */
   default @Nullable String charge(Peer caller, Peer callee, Snapshot facts, Row key) {
     return null;

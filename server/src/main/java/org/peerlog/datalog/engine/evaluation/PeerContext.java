@@ -56,6 +56,7 @@ public final class PeerContext {
   private boolean isReported = true;
   private boolean isOutOfFuel;
   private final long epoch;
+  private long writtenSeconds = -1;
   private long unreportedEpoch;
   private long surveyedIndexes;
   private long emptyIndexes;
@@ -152,6 +153,14 @@ public final class PeerContext {
     int count = recipients.cardinality();
     recipients.clear();
     return count;
+  }
+
+  /** See {@link Message.PeerWork#writtenSeconds}. */
+  public long writtenSeconds() {
+    if (writtenSeconds < 0) {
+      writtenSeconds = snapshot.servedMillis() / 1000;
+    }
+    return writtenSeconds;
   }
 
   /** The next report is to give the version's epoch, as the first did. */

@@ -166,6 +166,9 @@ final class BatchReceiver implements Batch {
 
   @Override
   public void continued(long inbox, long tag, long digest, Row answer) {
+    if (sender == node && this != router.local) {
+      router.walks.noteRow(answer);
+    }
     inboxes.continued(sender, inbox, tag, digest, answer);
   }
 

@@ -63,7 +63,11 @@ final class Charges {
     }
   }
 
+  /** At the origin. The callee may have forgotten that the walk has reached that key. */
   boolean vouchesFor(PeerContext caller, Peer callee, Goal goal, Row binding) {
+    if (meter.mayCharge(goal) && reached.contains(callee.id(), binding.columns(0, 1))) {
+      return true;
+    }
     try {
       return meter.vouchesFor(caller.snapshot(), callee, goal, binding);
     } catch (UnreadableException _) {

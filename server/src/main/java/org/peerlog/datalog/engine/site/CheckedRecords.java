@@ -82,7 +82,7 @@ final class CheckedRecords implements SitePaths.RecordSource {
     return out.size() == 0
         ? null
         : new LinkRecords(
-            peer.takeWork().writtenAt(peer.snapshot().servedMillis() / 1000), out.asRow());
+            peer.takeWork().writtenAt(peer.writtenSeconds()), out.asRow());
   }
 
   private WalkPeer open(PeerContext peer) {

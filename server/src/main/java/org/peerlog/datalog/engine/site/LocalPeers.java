@@ -256,7 +256,7 @@ final class LocalPeers {
       }
       Message.PeerWork done = peer.takeWork();
       if (hasTimes && done.epoch() != 0) {
-        done = done.writtenAt(peer.snapshot().servedMillis() / 1000);
+        done = done.writtenAt(peer.writtenSeconds());
       }
       work.add(terms.isRetry() ? done.with(lossesBefore(peer.peer(), peer.snapshot())) : done);
     }

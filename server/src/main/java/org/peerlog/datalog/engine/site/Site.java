@@ -122,7 +122,7 @@ public final class Site implements SlicedWork {
    * @param walks hears if the query begins a pulled walk; null if it must not
    */
   public void ask(Question question, @Nullable Consumer<WalkStart> walks) {
-    router.tables().announceWalksTo(walks);
+    router.tables().announceWalksTo(walks == null ? null : walks.andThen(router.walks::began));
     attempt.readBy = question.readBy();
     agenda.workFor(question.origin().id());
     agenda.add(

@@ -12,6 +12,7 @@ import org.peerlog.datalog.engine.exchange.Outbox;
 import org.peerlog.datalog.engine.exchange.WalkReply;
 import org.peerlog.datalog.engine.table.Agenda;
 import org.peerlog.datalog.engine.table.TableContext;
+import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.CallHeader;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.ReturnAddress;
@@ -52,6 +53,9 @@ final class WalkTables {
    * node are then followed, since each would otherwise take a round trip.
    */
   private boolean follows;
+
+  /** Only at the origin. */
+  private @Nullable WalkStart started;
 
   private record Unfinished(WalkEntry entry, Walk walk) {}
 
@@ -111,6 +115,21 @@ final class WalkTables {
       from.countMessage(to.id());
     }
     return true;
+  }
+
+  /** This is the origin, and its query has begun that walk. */
+  void began(WalkStart start) {
+    started = start;
+  }
+
+  /** The origin's own coordinator has passed on a row of the walk, for the query's further calls. */
+  void noteRow(Row row) {
+    if (started != null) {
+      int width = started.shape().bindingWidth();
+      if (attempt.directory.peer(row.columns(width, 1)) instanceof Peer peer) {
+        var _ = attempt.reached.add(peer.id(), row.columns(0, width));
+      }
+    }
   }
 
   boolean isOfWalk(CallHeader header) {
