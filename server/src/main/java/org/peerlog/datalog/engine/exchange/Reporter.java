@@ -34,7 +34,7 @@ public final class Reporter {
   private final int originNode;
   private final long siteId;
   private final EngineLimits limits;
-  private final boolean mayRelay;
+  private final int directReports;
   private final Waits waits = new Waits();
   private final LongArrayList consumed = new LongArrayList();
   private final IntSet usedLinks = new IntLinkedOpenHashSet(4);
@@ -71,10 +71,9 @@ public final class Reporter {
       Message.PathNotes paths) {}
 
   /**
-   * @param mayRelay whether small batches may travel by way of the origin. Among a few nodes they
-   *     are full already, and the detour would only add to the wait.
+   * @param directReports after so many reports, small batches may travel by way of the origin
    */
-  public Reporter(Attempt attempt, int node, long siteId, EngineLimits limits, boolean mayRelay) {
+  public Reporter(Attempt attempt, int node, long siteId, EngineLimits limits, int directReports) {
     this.query = attempt.query;
     this.attempt = attempt.id;
     this.terms = attempt.terms;
@@ -82,7 +81,7 @@ public final class Reporter {
     this.originNode = attempt.originNode;
     this.siteId = siteId;
     this.limits = limits;
-    this.mayRelay = mayRelay;
+    this.directReports = directReports;
   }
 
   public Waits waits() {
@@ -121,7 +120,7 @@ public final class Reporter {
         throw MemoryLimitException.tooLarge();
       }
     }
-    boolean relays = mayRelay && toOthers > (isInWideRound ? 0 : CHAIN_BATCHES);
+    boolean relays = reports >= directReports && toOthers > (isInWideRound ? 0 : CHAIN_BATCHES);
     int relayBytesLeft = relays ? limits.batchBytes() : 0;
     isInWideRound = false;
 

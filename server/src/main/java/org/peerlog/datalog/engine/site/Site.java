@@ -92,7 +92,9 @@ public final class Site implements SlicedWork {
 
     Directory directory = attempt.directory;
     Route route = terms.route();
-    boolean mayRelay = terms.mayRelay() && directory.nodes().size() > limits.fewNodes();
+    int nodes = directory.nodes().size();
+    // Among a few nodes batches are full already, and the detour would only add to the wait.
+    boolean mayRelay = terms.mayRelay() && nodes > limits.fewNodes();
     agenda = new Agenda(workspace, memory, this::unreadBytes);
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
     reporter =
@@ -102,7 +104,7 @@ public final class Site implements SlicedWork {
             node,
             id,
             limits,
-            mayRelay);
+            mayRelay ? terms.pulling().directReports(nodes) : Integer.MAX_VALUE);
     peers = new LocalPeers(attempt, outbox::fail);
     paths = attempt.newPaths(id, memory);
     inquiries = new Inquiries(node, id, new Self(), outbox, reporter.waits(), memory);

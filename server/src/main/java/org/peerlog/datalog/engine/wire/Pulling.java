@@ -20,8 +20,22 @@ public record Pulling(boolean isDirect, boolean areHopsCheap, IntSet directPeers
   /** Among so few nodes, direct calls still merge well. */
   public static final int FEW_NODES = 16;
 
+  /**
+   * Among many nodes, a site that is woken more often is where calls merge. Direct calls from there
+   * would cost the origin more time in reports than they save it in hops.
+   */
+  private static final int DIRECT_REPORTS = 2;
+
   /** Only thin chains go directly. */
   public static final Pulling USUAL = new Pulling(false, false, IntSet.of());
+
+  /** With how many of a site's first reports all its batches go straight to their callees. */
+  public int directReports(int nodes) {
+    if (!isDirect) {
+      return 0;
+    }
+    return nodes <= FEW_NODES ? Integer.MAX_VALUE : DIRECT_REPORTS;
+  }
 
   void writeTo(ByteWriter out) {
     out.putByte((isDirect ? DIRECT : 0) | (areHopsCheap ? CHEAP_HOPS : 0))
