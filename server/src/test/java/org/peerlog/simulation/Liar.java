@@ -304,7 +304,7 @@ final class Liar {
     int sequence = known.enginesReports.size() - 1;
     var copy = Forgeries.Report.copyOf(report);
     if (lies.contains(Lie.WITHHOLD_CALLS)) {
-      copy.visited.replaceAll(Liar::withAllKept);
+      copy.visited.replaceAll(this::withAllKept);
     }
     return codec.encode(copy.build(report, known.site, sequence));
   }
@@ -317,9 +317,7 @@ final class Liar {
     VisitReply forged = lie == Lie.HINT ? VisitLies.withHint(honest, falsePath()) : null;
     if (lie == Lie.FORGE_RECORD
         && known.callsOfVisits.get(honest.visit()) instanceof Integer asked) {
-      forged =
-          VisitLies.withForgedRecord(
-              honest, asked, peer -> requireNonNull(directory.peer(peer)).livesOn(node), dice);
+      forged = VisitLies.withForgedRecord(honest, asked, this::isOwn, dice);
     }
     if (forged == null) {
       return honest;
@@ -328,15 +326,23 @@ final class Liar {
     return forged;
   }
 
-  private static Message.Visited withAllKept(Message.Visited honest) {
+  /** But for the calls to its own peers, since to hold those back is to lie about its own facts. */
+  private Message.Visited withAllKept(Message.Visited honest) {
     List<WalkEntries.Entry> kept =
         WalkEntries.read(honest.entries()).stream()
             .map(
                 it ->
                     new WalkEntries.Entry(
-                        it.flags() | WalkEntry.KEPT, it.peer(), it.binding(), it.answers()))
+                        it.flags() | (isOwn(it.peer()) ? 0 : WalkEntry.KEPT),
+                        it.peer(),
+                        it.binding(),
+                        it.answers()))
             .toList();
     return new Message.Visited(honest.addressDigest(), honest.tag(), WalkEntries.write(kept));
+  }
+
+  private boolean isOwn(int peer) {
+    return requireNonNull(directory.peer(peer)).livesOn(node);
   }
 
   private void overhear(Overheard heard, byte[] batch) {

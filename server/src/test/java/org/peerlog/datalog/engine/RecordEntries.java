@@ -14,7 +14,13 @@ import org.peerlog.datalog.value.Row;
 public final class RecordEntries {
   public record Call(int peer, Row binding) {}
 
-  public record Entry(int flags, int place, Row answers, List<Call> calls) {}
+  public record Entry(int flags, int place, Row answers, List<Call> calls) {
+    @Override
+    public String toString() {
+      return "#%d flags %d, %d bytes of answers, %s"
+          .formatted(place, flags, answers.length(), calls);
+    }
+  }
 
   private RecordEntries() {}
 

@@ -213,9 +213,9 @@ final class Attempt implements AttemptWalk.Host {
       if (!take(node, reply.peers(), reply.failures())) {
         return false;
       }
-      results.addCosts(reply.messages(), 0, reply.criticalPath());
       load.progress(node, reply.criticalPath().load());
     }
+    results.addCosts(calls == null ? 0 : reply.messages(), 0, reply.criticalPath());
     if (!mayBeTooNew) {
       paths.noteVersions(node, reply.paths().versions());
     }

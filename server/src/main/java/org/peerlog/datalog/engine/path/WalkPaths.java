@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.path;
 
+import java.util.List;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.LinkRecords;
@@ -61,14 +62,18 @@ public final class WalkPaths {
   /** Opens every reply that the tickets so far lead to. */
   public void follow() {
     while (checks.hasWork()) {
-      checks.followNext(
-          (step, nonce, reply) ->
-              hints.tickets().unlockOpenLink(step.ticket(), nonce, reply)
-                          instanceof Tickets.OpenLink link
-                      && listener.reached(
-                          step.check().link().peer(), link.binding(), link.records())
-                  ? link.called()
-                  : null);
+      checks.followNext(this::open);
     }
+  }
+
+  private @Nullable List<Tickets.Successor> open(
+      LinkChecks.Step<Search> step, long nonce, byte[] reply) {
+    if (!(hints.tickets().unlockOpenLink(step.ticket(), nonce, reply)
+            instanceof Tickets.OpenLink link
+        && listener.reached(step.check().link().peer(), link.binding(), link.records()))) {
+      return null;
+    }
+    hints.counter(Hints.Event.STARTS).add(step.isCalled() ? 0 : 1);
+    return link.called();
   }
 }
