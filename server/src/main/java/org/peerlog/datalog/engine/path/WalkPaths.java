@@ -73,7 +73,9 @@ public final class WalkPaths {
         && listener.reached(step.check().link().peer(), link.binding(), link.records()))) {
       return null;
     }
-    hints.counter(Hints.Event.STARTS).add(step.isCalled() ? 0 : 1);
+    if (!step.isCalled()) {
+      hints.counter(Hints.Event.STARTS).increment();
+    }
     return link.called();
   }
 }
