@@ -27,6 +27,7 @@ WALK = 12
 NOTE_BYTES = 12  # After the ids of the query and the attempt.
 KIND_AT = 16 + NOTE_BYTES
 FINISH_ATTEMPT, TABLE_CALLS, VISIT, VISIT_REPLY = 15, 22, 60, 61
+LAST_WITHOUT_VISITS = 18  # The wire version that the member names, so that a walk's calls come to it as TableCalls.
 RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
 WITNESS_FRAMES = range(50, 54)  # They belong to no query.
 HAS_LOSSES, HAS_TWO_REPLICAS, IS_NARROWED, HAS_TIME = 1, 2, 4, 8  # The flags of a peer's work in a report.
@@ -372,7 +373,8 @@ class Member:
         def send(kind, payload=b""):
             link.sendall(struct.pack(">I", kind << 28 | len(payload)) + payload)
 
-        send(HELLO, varint(Reader(receive()[1]).varint()) + blob(lane) + long(self.serial))
+        newest = Reader(receive()[1]).varint()
+        send(HELLO, varint(min(newest, LAST_WITHOUT_VISITS) if lane == "QUERY" else newest) + blob(lane) + long(self.serial))
         if self.node > node:
             send(OFFER, os.urandom(8) + long(0))
             kind, why = receive()

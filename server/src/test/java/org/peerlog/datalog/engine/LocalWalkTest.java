@@ -251,8 +251,7 @@ class LocalWalkTest {
   /** A maker may have forgotten its visits by then, and would take those numbers for guesses. */
   @Test
   void theOriginVouchesForEachPartOfItsWalkThatItAsksAboutAgain() {
-    String maker =
-        SOURCE + ".export component. component(1, 2, c). status(1, ok). status(2, ok).";
+    String maker = SOURCE + ".export component. component(1, 2, c). status(1, ok). status(2, ok).";
     var peers = new Peers("", BUYER, maker);
     peers.tamper(this::noted);
 
@@ -264,7 +263,8 @@ class LocalWalkTest {
             entry.getName().equals("vouched") && vouched.add(arguments[2].toString());
     var receiver =
         (Batch)
-            Proxy.newProxyInstance(Batch.class.getClassLoader(), new Class<?>[] {Batch.class}, handler);
+            Proxy.newProxyInstance(
+                Batch.class.getClassLoader(), new Class<?>[] {Batch.class}, handler);
     var headers = new CallHeaders(new MemoryBudget(1 << 20).open(new Asker(0, "tester")));
     for (Message message : sent) {
       if (message instanceof Message.Work work) {

@@ -81,8 +81,7 @@ final class CheckedRecords implements SitePaths.RecordSource {
     peer.repeatEpoch();
     return out.size() == 0
         ? null
-        : new LinkRecords(
-            peer.takeWork().writtenAt(peer.writtenSeconds()), out.asRow());
+        : new LinkRecords(peer.takeWork().writtenAt(peer.writtenSeconds()), out.asRow());
   }
 
   private WalkPeer open(PeerContext peer) {

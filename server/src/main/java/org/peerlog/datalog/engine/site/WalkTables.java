@@ -122,7 +122,9 @@ final class WalkTables {
     started = start;
   }
 
-  /** The origin's own coordinator has passed on a row of the walk, for the query's further calls. */
+  /**
+   * The origin's own coordinator has passed on a row of the walk, for the query's further calls.
+   */
   void noteRow(Row row) {
     if (started != null) {
       int width = started.shape().bindingWidth();
