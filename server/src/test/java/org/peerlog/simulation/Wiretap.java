@@ -60,12 +60,13 @@ final class Wiretap {
     void arrived() {
       calls.arrived(to, message);
       Set<Passage> ofAttempt = underway(message.query(), message.attempt());
-      // A visit is under way until a reply to it has arrived.
+      // A visit is under way until a reply to it has arrived, or to a later one without calls,
+      // after which its calls are made again.
       boolean first = message instanceof Visit || ofAttempt.remove(this);
       if (message instanceof VisitReply reply) {
         ofAttempt.removeIf(
             each ->
-                each.to == from && each.message instanceof Visit it && it.id() == reply.visit());
+                each.to == from && each.message instanceof Visit it && (it.id() == reply.visit() || (it.id() < reply.visit() && reply.records().length() == 0)));
       }
       if (message instanceof Message.Bundle bundle) {
         for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {

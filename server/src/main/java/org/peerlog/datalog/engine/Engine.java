@@ -156,6 +156,10 @@ public final class Engine {
     long began = host.workMillis();
     Message message = Codec.decode(frame);
     pullPolicy.heardLoad(LoadNote.busyPercentOf(frame));
+    int backlogMillis = LoadNote.of(frame).ownMillis();
+    if (backlogMillis > 0) {
+      health.heardBacklog(node, backlogMillis, coordinatorContext.directory(), host.nowMillis());
+    }
     dispatch(node, message, frame.length);
     if (message instanceof Message.Opening) {
       sites.countWork(message.attempt(), host.workMillis() - began);

@@ -164,6 +164,25 @@ class PulledWalkTest {
   }
 
   @Test
+  void aReplyThatIsLostUnnoticedCostsOnlyItsOwnCalls() {
+    Peers peers = consortium(OPEN);
+    peers.hold((from, _) -> from / 2 == C);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    peers.pass(50);
+    peers.loseWhatIsHeld();
+    peers.hold((_, _) -> false);
+    peers.tamper(this::note);
+    peers.write();
+    peers.finish(answer);
+
+    assertThat(visitedPeers()).containsExactly(C);
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(1);
+    assertThat(answer.verdict().versions().values()).containsOnly(1L);
+  }
+
+  @Test
   void aCallThatAReplyLeavesOutIsMadeAgain() {
     var peers =
         new Peers(

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine;
 
+import org.peerlog.datalog.engine.wire.LoadNote;
 import static org.peerlog.datalog.engine.EngineBenchmark.WORLD;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -70,7 +71,7 @@ import org.peerlog.supply.sweep.SweepGuard;
  * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
  * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
  * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and
- * {@code -Dcertifiers=false} has no member ask one. A seventh number in a run is the stream of its
+ * {@code -Dcertifiers=false} has no member ask one. {@code -Dslow=7,8} makes those nodes four times as slow, and {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is the stream of its
  * audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
@@ -96,6 +97,9 @@ public final class RelayBenchmark implements Snapshots {
   private static final Audits.Subjects SUBJECTS =
       Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
 
+  private static final boolean TELLS_BACKLOG = !"false".equals(System.getProperty("backlog"));
+  private static final String SLOW_NODES = System.getProperty("slow", "");
+  private static final double SLOWNESS = 4;
   private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
   private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
 
@@ -135,6 +139,9 @@ public final class RelayBenchmark implements Snapshots {
     }
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
+    for (String node : SLOW_NODES.isEmpty() ? new String[0] : SLOW_NODES.split(",", -1)) {
+      machines.get(Integer.parseInt(node)).slowness = SLOWNESS;
+    }
   }
 
   private static String rulesOf(Peer peer) {
@@ -329,6 +336,10 @@ public final class RelayBenchmark implements Snapshots {
     private long countedAt;
     private double recentMicros;
     private long freeAt;
+
+    /** How long frames have lately waited to be read. */
+    private long waitedMicros;
+
     private long busyMicros;
     private long alarmAt = Long.MAX_VALUE;
     private boolean isTurnPlanned;
@@ -367,6 +378,7 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void send(int to, byte[] frame) {
       frames++;
+      new LoadNote(TELLS_BACKLOG ? (int) (waitedMicros / 1000) : 0, LoadNote.NO_NODE, 0).writeTo(frame);
       framesByKind.merge(Codec.decode(frame).getClass().getSimpleName(), 1L, Long::sum);
       bytes += frame.length;
       spendOnFrame(writtenTo.add(to));
@@ -381,8 +393,10 @@ public final class RelayBenchmark implements Snapshots {
     }
 
     private void receive(int from, byte[] frame) {
+      long arrivedAt = micros;
       Runnable take =
           () -> {
+            waitedMicros += (Math.max(freeAt, micros) - arrivedAt - waitedMicros) / 32;
             spendOnFrame(readFrom.add(from));
             engine.receive(from, frame);
           };

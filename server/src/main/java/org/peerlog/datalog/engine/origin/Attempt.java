@@ -461,8 +461,10 @@ final class Attempt implements AttemptWalk.Host {
     return all;
   }
 
-  /** Only a site has links to probe. */
   private void check(int node) {
+    if (walk != null) {
+      walk.visits.probe(node, context.nowMillis());
+    }
     if (nodes.mayHaveSite(node)) {
       send(node, new Message.Check(query, id));
     }

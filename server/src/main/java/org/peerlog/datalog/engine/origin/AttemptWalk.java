@@ -140,6 +140,8 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
           paths().takeHints(reply.paths());
         }
         visits.replied(reply.visit(), reply.credit(), takenAt);
+      } else if (reply.records().length() == 0) {
+        visits.takeOvertaken(sender, reply.visit(), takenAt).forEach(records::callAgain);
       }
     } catch (MalformedException _) {
       throw new FaultException(new FaultCause.LinkLost(sender));

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import org.peerlog.datalog.directory.Directory;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -22,6 +23,15 @@ public final class NodeHealth {
   private final IntSet lost = new IntLinkedOpenHashSet();
   private final Int2LongMap suspectedAt = new Int2LongLinkedOpenHashMap();
   private final Int2LongMap shunnedUntil = new Int2LongLinkedOpenHashMap();
+
+  private final BackloggedNodes backlogged = new BackloggedNodes();
+  private int nodes;
+
+  /** What a frame has said of its sender. */
+  public void heardBacklog(int node, int millis, Directory directory, long now) {
+    nodes = directory.nodes().size();
+    backlogged.heard(node, millis, directory, now);
+  }
 
   public void lost(int node) {
     lost.add(node);
@@ -83,6 +93,8 @@ public final class NodeHealth {
 
   IntSet shunned(long now) {
     shunnedUntil.values().removeIf(until -> until <= now);
-    return new IntOpenHashSet(shunnedUntil.keySet());
+    IntSet shunned = new IntOpenHashSet(shunnedUntil.keySet());
+    backlogged.addAvoided(shunned, nodes, now);
+    return shunned;
   }
 }

@@ -174,6 +174,14 @@ final class PulledWalk {
     rows.flush();
   }
 
+  /** The reply to that visit has been lost. */
+  void callAgain(SentCalls asked) {
+    for (int place = 0; place < asked.size(); place++) {
+      subgoals.giveBack(asked.number(place), asked.parts(place));
+      listIfUntaken(callers[subgoals.peerOf(asked.number(place))], asked.number(place));
+    }
+  }
+
   /** A path has led to this subgoal. Returns its number, or -1 if it is none of this walk's. */
   int wantLink(int peer, Row binding) {
     try {

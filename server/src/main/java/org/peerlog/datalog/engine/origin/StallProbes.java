@@ -34,7 +34,7 @@ final class StallProbes {
 
   /**
    * @param awaited a sample of the ledger's messages, and the visits that are out
-   * @param sendCheck tells a node's site to probe the links that it has used
+   * @param sendCheck has a node find out whether what it has sent was lost
    */
   StallProbes(
       CoordinatorContext context,

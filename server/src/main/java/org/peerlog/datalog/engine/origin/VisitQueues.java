@@ -176,13 +176,43 @@ final class VisitQueues {
 
   /** The reply to a visit that is out has been taken whole. Until then its peers owe an answer. */
   void replied(int id, int credit, long now) {
+    Lane lane = close(id);
+    lane.credit = Math.clamp(credit, 1, MOST_CALLS);
+    review(lane, now);
+  }
+
+  /**
+   * Sends an empty visit after any that are out to that node. It keeps nothing of a visit that it
+   * has answered, so it can't tell that a reply was lost. But it answers in order.
+   */
+  void probe(int node, long now) {
+    if (lanes.get(node) instanceof Lane lane && lane.visitsOut > 0) {
+      sender.visit(node, nextId++, new SentCalls(subgoals, 0), List.of(), lane.path, isLong(now));
+    }
+  }
+
+  /** That node has answered a visit with no calls. Returns the earlier ones that are still out. */
+  List<SentCalls> takeOvertaken(int node, int id, long now) {
+    if (!(lanes.get(node) instanceof Lane lane && lane.visitsOut > 0)) {
+      return List.of();
+    }
+    List<SentCalls> overtaken = new ArrayList<>(0);
+    for (int earlier : out.keySet().toIntArray()) {
+      if (earlier < id && callsOf(node, earlier) instanceof SentCalls calls) {
+        overtaken.add(calls);
+        review(close(earlier), now);
+      }
+    }
+    return overtaken;
+  }
+
+  private Lane close(int id) {
     Out visit = out.remove(id);
     callsOut -= visit.calls.size();
     outBytes -= visit.calls.memoryBytes();
     Lane lane = lanes.get(visit.node);
     lane.visitsOut--;
-    lane.credit = Math.clamp(credit, 1, MOST_CALLS);
-    review(lane, now);
+    return lane;
   }
 
   /** For each reply and each report. A node that takes no visits answers only with the latter. */
