@@ -42,6 +42,10 @@ final class VisitRun {
 
   private static final int USUAL_ENTRY_BYTES = 128;
   private static final int MOST_CREDIT = 8192;
+
+  /** A few calls say little of the next, since they may have paid for a plan. */
+  private static final int LEAST_USUAL_CREDIT = 128;
+
   private static final int HINT_BYTES = 32;
 
   /** The reply's buffer doubles as it grows, and is then copied into a frame. */
@@ -141,6 +145,7 @@ final class VisitRun {
         Math.max(
             (double) out.size() / fullBytes, (double) (agenda.spent() - fuelBefore) / fullFuel);
     double fitting = head == 0 ? Visit.FIRST_CREDIT : Math.min(MOST_CREDIT, 0.9 * head / used);
+    fitting = isFull() ? fitting : Math.max(fitting, LEAST_USUAL_CREDIT);
     return (int) Math.max(1, fitting * (1 - 0.0075 * Math.min(100, busyPercent)));
   }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.peerlog.datalog.engine.api.Load;
-import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -16,15 +15,6 @@ import org.peerlog.datalog.value.Row;
  * worker.
  */
 public final class Codec {
-  // The flags of one peer's work in a report.
-  private static final int HAS_LOSSES = 1;
-  private static final int HAS_TWO_REPLICAS = 2;
-  private static final int IS_NARROWED = 4;
-  private static final int HAS_TIME = 8;
-
-  /** The last of the year 9999. */
-  private static final long LAST_SECOND = 253_402_300_799L;
-
   /** Nodes' ids are packed into keys beside other things. */
   public static final int MAX_NODE = 0xFFFF;
 
@@ -59,8 +49,6 @@ public final class Codec {
   private static final int NOT_SERVING = 27;
   private static final int LINK_POLL = 28;
   private static final int LINK_WORKS = 29;
-
-  private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
 
   private final ByteWriter out = new ByteWriter(4096);
   private final CompressedEntries compressor = new CompressedEntries();
@@ -129,7 +117,7 @@ public final class Codec {
       case Message.Mapping mapping -> out.putByte(MAPPING).putBytes(mapping.steps());
       case Message.VersionPins versionPins -> {
         out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
-        encodeVersions(versionPins.versions(), out);
+        PeerCodec.encodeVersions(versionPins.versions(), out);
       }
       case Message.Report report -> encodeReport(report, mayCompress);
       case Message.Notice notice -> NoticeCodec.write(notice, out.putByte(NOTICE));
@@ -207,7 +195,8 @@ public final class Codec {
       case PATH_REPLIES -> new Message.PathReplies(query, attempt, in.getLong(), letters(in));
       case MAPPING -> new Message.Mapping(in.getBytes());
       case BRIEFING ->
-          new Message.VersionPins(query, attempt, in.getBytes(), in.getInt(), versions(in));
+          new Message.VersionPins(
+              query, attempt, in.getBytes(), in.getInt(), PeerCodec.versions(in));
       case REPORT -> decodeReport(query, attempt, in);
       case NOTICE -> NoticeCodec.read(query, attempt, in);
       case CHECK -> new Message.Check(query, attempt);
@@ -258,8 +247,8 @@ public final class Codec {
     for (int level : report.waiting()) {
       out.putVarint(level);
     }
-    encodePeerWork(report.peers(), out);
-    encodeFailures(report.failures(), out);
+    PeerCodec.encodePeerWork(report.peers(), out);
+    PeerCodec.encodeFailures(report.failures(), out);
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
     encodeSealedBatches(report.sealedBatches());
     encodePathNotes(report.paths());
@@ -272,74 +261,6 @@ public final class Codec {
     }
     if (report.paths().lossMillis() != LossAges.NEVER) {
       out.putVarint(report.paths().lossMillis()); // It is rare, so most reports end without it.
-    }
-  }
-
-  static void encodeFailures(List<Message.Failure> failures, ByteWriter out) {
-    out.putVarint(failures.size());
-    for (Message.Failure failure : failures) {
-      Missing missing = failure.missing();
-      out.putVarint(failure.level())
-          .putString(missing.peer())
-          .putVarint(REASONS.indexOf(missing.reason()))
-          .putString(missing.detail());
-    }
-  }
-
-  static List<Message.Failure> failures(ByteReader in) {
-    return list(
-        in,
-        () ->
-            new Message.Failure(
-                in.getInt(MAX_LEVEL),
-                new Missing(
-                    in.getString(), REASONS.get(in.getInt(REASONS.size() - 1)), in.getString())));
-  }
-
-  static void encodeCheckedVersions(List<Message.CheckedVersion> versions, ByteWriter out) {
-    out.putVarint(versions.size());
-    for (Message.CheckedVersion each : versions) {
-      out.putVarint(each.peer()).putVarint(each.version()).putVarint(each.epoch());
-    }
-  }
-
-  static List<Message.CheckedVersion> checkedVersions(ByteReader in) {
-    return list(in, () -> new Message.CheckedVersion(in.getInt(), in.getVarint(), in.getVarint()));
-  }
-
-  static void encodeVersions(List<Message.Version> versions, ByteWriter out) {
-    out.putVarint(versions.size());
-    versions.forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
-  }
-
-  static List<Message.Version> versions(ByteReader in) {
-    return list(in, () -> new Message.Version(in.getInt(), in.getVarint()));
-  }
-
-  static void encodePeerWork(List<Message.PeerWork> peers, ByteWriter out) {
-    out.putVarint(peers.size());
-    for (Message.PeerWork work : peers) {
-      out.putVarint(work.peer())
-          .putVarint(work.version())
-          .putVarint(work.epoch())
-          .putVarint(work.factsRead())
-          .putVarint(work.tuplesShipped());
-      LossAges losses = work.losses();
-      boolean hasLosses = !losses.equals(LossAges.NONE);
-      out.putByte(
-          (hasLosses ? HAS_LOSSES : 0)
-              | (losses.hasTwoReplicas() ? HAS_TWO_REPLICAS : 0)
-              | (work.isNarrowed() ? IS_NARROWED : 0)
-              | (work.writtenSeconds() > 0 ? HAS_TIME : 0));
-      if (hasLosses) {
-        out.putVarint(losses.ownMillis()).putVarint(losses.partnersMillis());
-      }
-      if (losses.hasTwoReplicas()) {
-        out.putVarint(losses.skippedMillis());
-      }
-      if (work.writtenSeconds() > 0) {
-        out.putVarint(work.writtenSeconds());
-      }
     }
   }
 
@@ -375,44 +296,17 @@ public final class Codec {
     return messages;
   }
 
-  static List<Message.PeerWork> peerWork(ByteReader in) {
-    return list(in, () -> workOfOnePeer(in));
-  }
-
-  private static Message.PeerWork workOfOnePeer(ByteReader in) {
-    int peer = in.getInt();
-    long version = in.getVarint();
-    long epoch = in.getVarint();
-    long factsRead = in.getVarint();
-    long tuplesShipped = in.getVarint();
-    int flags = in.getInt(HAS_LOSSES | HAS_TWO_REPLICAS | IS_NARROWED | HAS_TIME);
-    LossAges losses =
-        (flags & HAS_LOSSES) == 0 ? LossAges.NONE : new LossAges(in.getInt(), in.getInt());
-    if ((flags & HAS_TWO_REPLICAS) != 0) {
-      losses = losses.withTwoReplicas(in.getInt());
-    }
-    return new Message.PeerWork(
-        peer,
-        version,
-        epoch,
-        factsRead,
-        tuplesShipped,
-        losses,
-        (flags & IS_NARROWED) != 0,
-        (flags & HAS_TIME) == 0 ? 0 : Math.clamp(in.getVarint(), 0, LAST_SECOND));
-  }
-
   private void encodePathNotes(Message.PathNotes notes) {
     encodeLetters(notes.checks());
     encodeLetters(notes.replies());
-    encodeCheckedVersions(notes.versions(), out);
+    PeerCodec.encodeCheckedVersions(notes.versions(), out);
     out.putVarint(notes.reliedOn().size());
     notes.reliedOn().forEach(out::putVarint);
   }
 
   private static Message.PathNotes pathNotes(ByteReader in) {
     return new Message.PathNotes(
-        letters(in), letters(in), checkedVersions(in), list(in, in::getInt));
+        letters(in), letters(in), PeerCodec.checkedVersions(in), list(in, in::getInt));
   }
 
   private void encodeLetters(List<Message.Letter> letters) {
@@ -444,8 +338,8 @@ public final class Codec {
     for (int i = 0; i < waiting.length; i++) {
       waiting[i] = in.getInt(MAX_LEVEL);
     }
-    List<Message.PeerWork> peers = peerWork(in);
-    List<Message.Failure> failures = failures(in);
+    List<Message.PeerWork> peers = PeerCodec.peerWork(in);
+    List<Message.Failure> failures = PeerCodec.failures(in);
     long messages = in.getVarint();
     long bytes = in.getVarint();
     byte[] batch = in.getBytes();

@@ -22,12 +22,12 @@ public record LinkRecords(Message.PeerWork work, Row entries) {
     if (records == null) {
       return out.putByte(0);
     }
-    Codec.encodePeerWork(List.of(records.work), out);
+    PeerCodec.encodePeerWork(List.of(records.work), out);
     return out.putRow(records.entries);
   }
 
   public static @Nullable LinkRecords read(ByteReader in) {
-    List<Message.PeerWork> work = Codec.peerWork(in);
+    List<Message.PeerWork> work = PeerCodec.peerWork(in);
     return work.isEmpty() ? null : new LinkRecords(work.getFirst(), in.getRow(new Row()));
   }
 }

@@ -48,7 +48,7 @@ public record Visit(
   void writeTo(ByteWriter out) {
     out.putVarint(id).putVarint(isLong ? IS_LONG : 0).putBytes(terms);
     Codec.put(criticalPath, out).putVarint(millisLeft).putBytes(shape);
-    Codec.encodeVersions(versions, out);
+    PeerCodec.encodeVersions(versions, out);
     out.putBytes(calls).putVarint(checks.size());
     for (Check check : checks) {
       check.link.writeTo(out.putVarint(check.period));
@@ -68,7 +68,7 @@ public record Visit(
         in.getInt(),
         (flags & IS_LONG) != 0,
         in.getBytes(),
-        Codec.versions(in),
+        PeerCodec.versions(in),
         in.getBytes(),
         Codec.list(in, () -> new Check(in.getInt(), SubgoalId.readFrom(in))),
         EndedQueries.read(in));

@@ -61,8 +61,8 @@ public record VisitReply(
     boolean hasPaths = !paths.equals(Paths.NONE);
     out.putVarint(visit).putVarint(hasPaths ? HAS_PATHS : 0);
     Codec.put(criticalPath, out).putVarint(credit - 1);
-    Codec.encodePeerWork(peers, out);
-    Codec.encodeFailures(failures, out);
+    PeerCodec.encodePeerWork(peers, out);
+    PeerCodec.encodeFailures(failures, out);
     out.putVarint(messages).putRow(packed);
     if (hasPaths) {
       out.putVarint(paths.hints.size());
@@ -71,7 +71,7 @@ public record VisitReply(
       for (Checked each : paths.replies) {
         each.check.link().writeTo(out.putVarint(each.check.period())).putBytes(each.locked);
       }
-      Codec.encodeCheckedVersions(paths.versions, out);
+      PeerCodec.encodeCheckedVersions(paths.versions, out);
       out.putVarint(paths.lossMillis);
     }
   }
@@ -81,8 +81,8 @@ public record VisitReply(
     int flags = in.getInt(HAS_PATHS);
     CriticalPath criticalPath = Codec.criticalPath(in);
     int credit = 1 + in.getInt(Integer.MAX_VALUE - 1);
-    List<Message.PeerWork> peers = Codec.peerWork(in);
-    List<Message.Failure> failures = Codec.failures(in);
+    List<Message.PeerWork> peers = PeerCodec.peerWork(in);
+    List<Message.Failure> failures = PeerCodec.failures(in);
     int messages = in.getInt();
     Row records = in.getRow(new Row());
     if (CompressedEntries.isCompressed(records)) {
@@ -101,7 +101,7 @@ public record VisitReply(
         Codec.list(
             in,
             () -> new Checked(new Visit.Check(in.getInt(), SubgoalId.readFrom(in)), in.getBytes())),
-        Codec.checkedVersions(in),
+        PeerCodec.checkedVersions(in),
         in.getVarint());
   }
 }
