@@ -66,7 +66,10 @@ final class Wiretap {
       if (message instanceof VisitReply reply) {
         ofAttempt.removeIf(
             each ->
-                each.to == from && each.message instanceof Visit it && (it.id() == reply.visit() || (it.id() < reply.visit() && reply.records().length() == 0)));
+                each.to == from
+                    && each.message instanceof Visit it
+                    && (it.id() == reply.visit()
+                        || (it.id() < reply.visit() && reply.records().length() == 0)));
       }
       if (message instanceof Message.Bundle bundle) {
         for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {

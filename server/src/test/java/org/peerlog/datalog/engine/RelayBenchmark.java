@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine;
 
-import org.peerlog.datalog.engine.wire.LoadNote;
 import static org.peerlog.datalog.engine.EngineBenchmark.WORLD;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -35,6 +34,7 @@ import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.plan.compiler.Planner;
@@ -71,8 +71,9 @@ import org.peerlog.supply.sweep.SweepGuard;
  * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
  * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
  * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and
- * {@code -Dcertifiers=false} has no member ask one. {@code -Dslow=7,8} makes those nodes four times as slow, and {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is the stream of its
- * audits, so that a run can repeat an earlier one.
+ * {@code -Dcertifiers=false} has no member ask one. {@code -Dslow=7,8} makes those nodes four times
+ * as slow, and {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is
+ * the stream of its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -99,7 +100,7 @@ public final class RelayBenchmark implements Snapshots {
 
   private static final boolean TELLS_BACKLOG = !"false".equals(System.getProperty("backlog"));
   private static final String SLOW_NODES = System.getProperty("slow", "");
-  private static final double SLOWNESS = 4;
+  private static final double SLOWNESS = 8;
   private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
   private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
 
@@ -378,7 +379,8 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void send(int to, byte[] frame) {
       frames++;
-      new LoadNote(TELLS_BACKLOG ? (int) (waitedMicros / 1000) : 0, LoadNote.NO_NODE, 0).writeTo(frame);
+      new LoadNote(TELLS_BACKLOG ? (int) (waitedMicros / 1000) : 0, LoadNote.NO_NODE, 0)
+          .writeTo(frame);
       framesByKind.merge(Codec.decode(frame).getClass().getSimpleName(), 1L, Long::sum);
       bytes += frame.length;
       spendOnFrame(writtenTo.add(to));

@@ -14,7 +14,8 @@ import org.peerlog.datalog.directory.Peer;
 /**
  * Sends new attempts to the other copies of a node that has said that it has a backlog. Each origin
  * stays away for a random while, and twice as long if it then finds the backlog again. So the share
- * of origins that use a slow node settles at what it can serve. See journal/visits-at-the-origin.md.
+ * of origins that use a slow node settles at what it can serve. See
+ * journal/visits-at-the-origin.md.
  *
  * <p>Invariant: a node is avoided only while its partners are not, and are not known to be nearly
  * as far behind. Two partners stand in for one node, so among full nodes it would only add frames.

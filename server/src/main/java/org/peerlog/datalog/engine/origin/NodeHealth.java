@@ -1,11 +1,11 @@
 package org.peerlog.datalog.engine.origin;
 
-import org.peerlog.datalog.directory.Directory;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 
 /**

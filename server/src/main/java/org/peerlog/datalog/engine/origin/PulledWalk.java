@@ -380,7 +380,7 @@ final class PulledWalk {
   }
 
   /**
-   * The one place where a record enters the table. Its maker must have given it in this attempt,
+   * The one place where a record enters the table. Its own node must have given it in this attempt,
    * and all its calls must be wanted already.
    *
    * @param parts those that the record has

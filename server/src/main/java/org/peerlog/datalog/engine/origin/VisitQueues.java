@@ -18,7 +18,7 @@ import org.peerlog.datalog.engine.wire.Visit;
  * Holds what one attempt's walk has for each node, and decides when that leaves. See
  * journal/visits-at-the-origin.md.
  *
- * <p>An audit goes in {@link Round}s. A <i>long</i> walk, which is large and has minutes left, has
+ * <p>A usual walk goes in {@link Round}s. A <i>long</i> walk, which is large and has minutes left, has
  * none: a node's calls leave once they are many or old, and no visit to it is out. So work waits at
  * origins, and a slow supplier gets fewer and larger frames.
  *
@@ -32,7 +32,7 @@ final class VisitQueues {
   /** And over this, the calls that make a walk large, usually 4,096. */
   private static final int LARGE_WALK_DIVISOR = 256;
 
-  /** An audit's full visits follow one another, so that the node and the origin work together. */
+  /** A usual walk's full visits follow one another, so that the node and the origin work together. */
   private static final int MOST_OUT = 8;
 
   /** Whatever a node's credit is. */
