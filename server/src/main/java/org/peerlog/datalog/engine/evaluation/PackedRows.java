@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine.evaluation;
 
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.ProgramExtension;
@@ -47,6 +49,25 @@ final class PackedRows {
       } else if (valueAt(FIRST_PACK_COLUMN + i, answer) instanceof Row pack) {
         surplus[i] += Math.ceilDiv(Pack.countValues(pack), widths.get(i)) - 1;
       }
+    }
+  }
+
+  /** Writes how many rows each pack's relation has in a run of answers. It must have no counts. */
+  void writeCounts(Row answers, ByteWriter out) {
+    int count = 0;
+    var answer = new Row();
+    for (ByteReader in = answers.reader(); in.remaining() > 0; count++) {
+      count(in.getRow(answer));
+    }
+    for (int i = 0; i < widths.size(); i++) {
+      out.putVarint(count + takeSurplus(i));
+    }
+  }
+
+  /** As {@link #count} for each of so many answers, by what {@link #writeCounts} wrote of them. */
+  void addCounts(ByteReader counts, int answers) {
+    for (int i = 0; counts.remaining() > 0; i++) {
+      surplus[i] += counts.getInt() - answers;
     }
   }
 

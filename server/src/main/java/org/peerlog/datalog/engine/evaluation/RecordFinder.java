@@ -24,6 +24,7 @@ public final class RecordFinder {
   private static final int WASTE_PER_SUBGOAL = 64;
 
   private static final int FREE_FAILURES = 4;
+  private static final int USUAL_ANSWER_BYTES = 160;
 
   final PeerContext peer;
   private final Workspace workspace;
@@ -161,9 +162,14 @@ public final class RecordFinder {
         Page answers = solver.answers(second, peer.frameFor(second, secondBinding(values)));
         needed = solver.neededCall();
         if (needed == null) {
+          Row encoded = encode(answers, second.answerWidth());
           body.putByte(contents | SubgoalRecord.HAS_ANSWERS).putVarint(answers.rows());
-          encode(answers, second.answerWidth(), body);
-          body.putRaw(calls.asRow());
+          int start = body.beginRow();
+          if (PackedRows.of(second.goal()) instanceof PackedRows packed) {
+            packed.writeCounts(encoded, body);
+          }
+          body.endRow(start);
+          body.putRow(encoded).putRaw(calls.asRow());
           return;
         }
       } catch (InlineCall.Abandoned _) {
@@ -174,7 +180,7 @@ public final class RecordFinder {
     }
     usage.factsRead = factsOfCalls;
     body.putByte(needed == null ? contents : contents | SubgoalRecord.NEEDS_CALL).putVarint(0);
-    body.putRow(needed == null ? Row.EMPTY : needed).putRaw(calls.asRow());
+    body.putRow(Row.EMPTY).putRow(needed == null ? Row.EMPTY : needed).putRaw(calls.asRow());
   }
 
   private static long placeOf(long hash, Row told) {
@@ -188,18 +194,18 @@ public final class RecordFinder {
     return toSecond.apply(Row.of(binding).concat(Row.of(peer.name())), new Row()).values();
   }
 
-  private static void encode(Page answers, int width, ByteWriter out) {
-    int start = out.beginRow();
+  private static Row encode(Page answers, int width) {
+    var out = new ByteWriter(USUAL_ANSWER_BYTES);
     for (int row = 0; row < answers.rows(); row++) {
       int rowStart = out.beginRow();
       for (int i = row * width; i < (row + 1) * width; i++) {
         out.putValue(answers.cells()[i]);
       }
       out.endRow(rowStart);
-      if (out.size() - start > SubgoalRecord.MOST_PART_BYTES) {
+      if (out.size() > SubgoalRecord.MOST_PART_BYTES) {
         throw new InlineCall.Abandoned();
       }
     }
-    out.endRow(start);
+    return out.asRow();
   }
 }

@@ -14,11 +14,14 @@ public final class SubgoalRecord {
   /** Calls or answers that take more are left to the tables, which send them little by little. */
   static final int MOST_PART_BYTES = 64 << 10;
 
-  // A record is a byte of these, a row with the answers or the needed call, and then the calls.
+  // A record is a byte of these, the number of answers, and a row of the counts of their packs.
+  // Then come a row with the answers or the needed call, and the calls.
   static final int HAS_CALLS = 1;
   static final int HAS_ANSWERS = 2;
   static final int NEEDS_CALL = 4;
 
+  private final Row packedCounts = new Row();
+  private final ByteReader counts = packedCounts.reader();
   private final Row second = new Row();
   private final Row calls = new Row();
   private final Row binding = new Row();
@@ -32,6 +35,7 @@ public final class SubgoalRecord {
   SubgoalRecord read(ByteReader body, byte[] bytes, int fuelSpent) {
     contents = body.getByte();
     answerCount = body.getInt();
+    body.getRow(packedCounts);
     from = body.position();
     body.getRow(second);
     in.wrap(calls.wrap(bytes, body.position(), body.position() + body.remaining()));
@@ -97,6 +101,11 @@ public final class SubgoalRecord {
 
   public int answerCount() {
     return answerCount;
+  }
+
+  /** See {@link PackedRows#writeCounts}. */
+  ByteReader packedCounts() {
+    return counts.wrap(packedCounts);
   }
 
   /** The {@link RemoteCall} without which the second call can't be answered, if there is one. */

@@ -10,7 +10,6 @@ public final class Taken {
   private final int caller;
   private final Plan plan;
   private final @Nullable PackedRows packed;
-  private final Row view = new Row();
   private long bindings;
   private long tuples;
 
@@ -47,12 +46,10 @@ public final class Taken {
     }
   }
 
-  /** As {@link #unpack}, for a run of rows. */
-  public void unpackAll(Row answers) {
+  /** As {@link #unpack}, for all the answers of a record of this plan. */
+  public void unpackAll(SubgoalRecord record) {
     if (packed != null) {
-      for (ByteReader in = answers.reader(); in.remaining() > 0; ) {
-        packed.count(in.getRow(view));
-      }
+      packed.addCounts(record.packedCounts(), record.answerCount());
     }
   }
 

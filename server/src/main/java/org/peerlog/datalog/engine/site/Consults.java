@@ -245,7 +245,7 @@ final class Consults {
       return null;
     }
     at.taken.addTuples(record.answerCount());
-    at.taken.unpackAll(answers);
+    at.taken.unpackAll(record);
     at.peer.countTuples(record.answerCount());
     return answers;
   }

@@ -73,7 +73,7 @@ final class WalkPeer {
     int tuples = isTest ? 1 - record.answerCount() : record.answerCount();
     requireNonNull(answers).addBinding();
     answers.addTuples(tuples);
-    answers.unpackAll(requireNonNull(record.answers()));
+    answers.unpackAll(record);
     if (id != origin) {
       peer.countTuples(tuples);
       peer.countMessage(origin);
