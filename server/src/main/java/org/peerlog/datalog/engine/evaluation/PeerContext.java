@@ -34,6 +34,7 @@ public final class PeerContext {
   private static final int MOST_RECIPIENTS = 1 << 12;
 
   private static final int TAKEN_BYTES = 48;
+  private static final long MOST_TRIMMED_BYTES = 1 << 20;
 
   final QueryContext query;
   final Snapshot snapshot;
@@ -54,6 +55,7 @@ public final class PeerContext {
   private Map<String, Long> proofSteps = Map.of();
   private boolean isReported = true;
   private boolean isOutOfFuel;
+  private final long epoch;
   private long unreportedEpoch;
   private long surveyedIndexes;
   private long emptyIndexes;
@@ -76,7 +78,8 @@ public final class PeerContext {
     this.peer = peer;
     this.id = peer.id();
     this.snapshot = snapshot;
-    this.unreportedEpoch = snapshot.epoch();
+    this.epoch = snapshot.epoch();
+    this.unreportedEpoch = epoch;
     this.planner = planner;
     this.onUnreportedWork = onUnreportedWork;
     noteWork();
@@ -153,7 +156,7 @@ public final class PeerContext {
 
   /** The next report is to give the version's epoch, as the first did. */
   public void repeatEpoch() {
-    unreportedEpoch = snapshot.epoch();
+    unreportedEpoch = epoch;
   }
 
   /** The work since the last report. */
@@ -237,6 +240,14 @@ public final class PeerContext {
   void countFacts(int facts) {
     factsRead += facts;
     noteWork();
+  }
+
+  /** Forgets what costly inline calls have given, if that takes much memory. It costs only time. */
+  public void trimInlineResults() {
+    if (inlineResults != null && inlineResults.bytes() > MOST_TRIMMED_BYTES) {
+      query.memory.release(inlineResults.bytes());
+      inlineResults = null;
+    }
   }
 
   InlineResults inlineResults() {

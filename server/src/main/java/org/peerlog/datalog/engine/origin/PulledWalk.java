@@ -174,21 +174,32 @@ final class PulledWalk {
     rows.flush();
   }
 
-  /** A path has led to this subgoal. Returns false if it is none of this walk's. */
-  boolean takeLink(int peer, Row binding) {
+  /** A path has led to this subgoal. Returns its number, or -1 if it is none of this walk's. */
+  int wantLink(int peer, Row binding) {
     try {
       binding.checkWidth(start.shape().bindingWidth());
     } catch (MalformedException _) {
-      return false;
+      return -1;
     }
     if (!SizeLimits.fits(binding) || !findNodeOf(peer, route.originNode())) {
-      return false;
+      return -1;
     }
     int number = numberOf(peer, binding);
     want(number, WalkSubgoals.BOTH);
     rows.flush();
     listIfUntaken(callers[peer], number);
-    return true;
+    return number;
+  }
+
+  /**
+   * Takes what its node has given for a link, as if that had been a visit's only call.
+   *
+   * @throws MalformedException if no honest node would have replied so
+   */
+  void takeLink(int number, Row records) {
+    var asked = new SentCalls(subgoals, 1);
+    asked.add(number, subgoals.take(number, WalkSubgoals.BOTH));
+    take(nodes[subgoals.peerOf(number)], asked, records);
   }
 
   /**

@@ -111,6 +111,10 @@ final class WalkSubgoals {
     }
   }
 
+  boolean hasBegun() {
+    return walk != null;
+  }
+
   int peerOf(int number) {
     return states.get(number) >>> PEER_SHIFT;
   }
@@ -125,6 +129,10 @@ final class WalkSubgoals {
 
   boolean isWanted(int number, int part) {
     return (states.get(number) & part) != 0;
+  }
+
+  boolean isWhollyUntaken(int number) {
+    return untakenParts(states.get(number)) == BOTH;
   }
 
   boolean isDone(int number, int part) {

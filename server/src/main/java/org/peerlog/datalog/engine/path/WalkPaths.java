@@ -1,6 +1,9 @@
 package org.peerlog.datalog.engine.path;
 
+import java.util.List;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.wire.LinkRecords;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
@@ -10,7 +13,7 @@ import org.peerlog.datalog.value.Row;
 
 /**
  * Follows paths for a walk, at its origin. Hints and {@link LinkChecks} ride in visits and their
- * replies. A reply that opens shows its link's subgoal, which the walk then calls like any other.
+ * replies. A reply that opens shows its link's subgoal, and its record if that is small.
  */
 public final class WalkPaths {
   private static final Search THE_WALK = new Search(0, 0);
@@ -29,7 +32,7 @@ public final class WalkPaths {
      *
      * @param binding whose width has not been checked
      */
-    boolean reached(int peer, Row binding);
+    boolean reached(int peer, Row binding, @Nullable LinkRecords records);
   }
 
   public WalkPaths(
@@ -59,13 +62,20 @@ public final class WalkPaths {
   /** Opens every reply that the tickets so far lead to. */
   public void follow() {
     while (checks.hasWork()) {
-      checks.followNext(
-          (step, nonce, reply) ->
-              hints.tickets().unlockOpenLink(step.ticket(), nonce, reply)
-                          instanceof Tickets.OpenLink link
-                      && listener.reached(step.check().link().peer(), link.binding())
-                  ? link.called()
-                  : null);
+      checks.followNext(this::open);
     }
+  }
+
+  private @Nullable List<Tickets.Successor> open(
+      LinkChecks.Step<Search> step, long nonce, byte[] reply) {
+    if (!(hints.tickets().unlockOpenLink(step.ticket(), nonce, reply)
+            instanceof Tickets.OpenLink link
+        && listener.reached(step.check().link().peer(), link.binding(), link.records()))) {
+      return null;
+    }
+    if (!step.isCalled()) {
+      hints.counter(Hints.Event.STARTS).increment();
+    }
+    return link.called();
   }
 }

@@ -12,6 +12,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.KeyHashes;
+import org.peerlog.datalog.value.Value;
+import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.peerlog.peer.store.rocks.facts.Events;
 import org.peerlog.peer.store.rocks.facts.StoredIndex;
 
@@ -231,6 +233,18 @@ public final class ChangeFeed {
         : known.events().stream()
             .filter(event -> version(event) > after && version(event) <= through)
             .toList();
+  }
+
+  /** See {@link org.peerlog.datalog.store.Snapshot#leadsWrittenSince}. */
+  public @Nullable List<Value> leadsAdded(StoredIndex index, long after, long through) {
+    byte[] space = MetadataKeys.space(index.id());
+    return eventsBetween(after, through) instanceof List<byte[]> events
+        ? events.stream()
+            .filter(
+                each -> MetadataKeys.startsWith(each, space) && Events.added(Events.stamp(each)))
+            .map(Events::lead)
+            .toList()
+        : null;
   }
 
   /** Whether some indexes' writes since a version are forgotten, or take a third of the table. */
