@@ -1,12 +1,12 @@
 package org.peerlog.datalog.engine.evaluation;
 
-import org.peerlog.datalog.value.ByteReader;
-import org.peerlog.datalog.value.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.plan.Adornment;
 import org.peerlog.datalog.plan.Goal;
+import org.peerlog.datalog.value.ByteReader;
+import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Pack;
 import org.peerlog.datalog.value.Row;
 

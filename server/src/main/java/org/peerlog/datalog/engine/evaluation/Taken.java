@@ -2,7 +2,6 @@ package org.peerlog.datalog.engine.evaluation;
 
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.plan.Plan;
-import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.Row;
 
 /** What one caller has taken through one plan, and the disclosure log does not have yet. */
