@@ -2,7 +2,6 @@ package org.peerlog.datalog.engine.evaluation;
 
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.plan.Plan;
-import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.Row;
 
 /** What one caller has taken through one plan, and the disclosure log does not have yet. */
@@ -10,7 +9,6 @@ public final class Taken {
   private final int caller;
   private final Plan plan;
   private final @Nullable PackedRows packed;
-  private final Row view = new Row();
   private long bindings;
   private long tuples;
 
@@ -47,12 +45,10 @@ public final class Taken {
     }
   }
 
-  /** As {@link #unpack}, for a run of rows. */
-  public void unpackAll(Row answers) {
+  /** As {@link #unpack}, for all the answers of a record of this plan. */
+  public void unpackAll(SubgoalRecord record) {
     if (packed != null) {
-      for (ByteReader in = answers.reader(); in.remaining() > 0; ) {
-        packed.count(in.getRow(view));
-      }
+      packed.addCounts(record.packedCounts(), record.answerCount());
     }
   }
 
