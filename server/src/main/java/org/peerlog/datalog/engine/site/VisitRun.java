@@ -71,14 +71,16 @@ final class VisitRun {
   private final long fullFuel;
   private final long fuelBefore;
   private final WalkEntry unread;
-  private final ByteWriter out = new ByteWriter(0);
+  private final VisitBuffers buffers = VisitBuffers.take();
+  private final ByteWriter out = buffers.reply;
   private final List<byte[]> hints = new ArrayList<>(0);
   private final Row binding = new Row();
 
-  private int[] queue = {};
+  private int[] queue = buffers.queue;
+  private @Nullable WalkPeer[] queuedPeers = buffers.peers;
 
-  /** By place in the queue. Null if the peer's version is gone. */
-  private @Nullable WalkPeer[] queuedPeers = {};
+  /** How much of the queue has been paid for. */
+  private int roomQueued;
 
   private int head;
   private int tail;
@@ -131,6 +133,7 @@ final class VisitRun {
     return false;
   }
 
+  /** They are valid until it is closed. */
   Row records() {
     return out.asRow();
   }
@@ -149,7 +152,12 @@ final class VisitRun {
     return (int) Math.max(1, fitting * (1 - 0.0075 * Math.min(100, busyPercent)));
   }
 
-  void releaseMemory() {
+  /** Once the reply has been sent. */
+  void close() {
+    Arrays.fill(queuedPeers, 0, roomQueued, null);
+    buffers.queue = queue;
+    buffers.peers = queuedPeers;
+    buffers.giveBack();
     memory.release(reservedBytes);
   }
 
@@ -317,11 +325,13 @@ final class VisitRun {
   }
 
   private void enqueue(@Nullable WalkPeer callee, int parts, int from, int to) {
-    if (tail == queuedPeers.length) {
-      int length = Math.max(Workspace.PREFETCH_GROUP, 2 * tail);
-      reserve((long) QUEUED_BYTES * (length - tail));
-      queue = Arrays.copyOf(queue, INTS * length);
-      queuedPeers = Arrays.copyOf(queuedPeers, length);
+    if (tail == roomQueued) {
+      roomQueued = Math.max(Workspace.PREFETCH_GROUP, 2 * tail);
+      reserve((long) QUEUED_BYTES * (roomQueued - tail));
+      if (roomQueued > queuedPeers.length) {
+        queue = Arrays.copyOf(queue, INTS * roomQueued);
+        queuedPeers = Arrays.copyOf(queuedPeers, roomQueued);
+      }
     }
     int at = INTS * tail;
     queue[at + PLACE] = places;

@@ -121,7 +121,7 @@ public final class VisitServer implements SlicedWork {
     }
     reply(visit, current, sink, criticalPath);
     paths.askForMappings(sink);
-    current.releaseMemory();
+    current.close();
     if (visit.isLong()) {
       requireNonNull(walk).trim();
     }
@@ -207,7 +207,8 @@ public final class VisitServer implements SlicedWork {
             peers.takeWork(/* isAlone= */ true, /* hasTimes= */ true),
             List.copyOf(failures),
             messages,
-            done.records(),
+            // A frame is encoded at once, but a message to this node waits as it is.
+            originNode() == attempt.context.node() ? done.records().copy() : done.records(),
             hasPaths
                 ? new VisitReply.Paths(done.hints(), paths.nonce(), checked, versions, lossMillis)
                 : VisitReply.Paths.NONE);
