@@ -219,9 +219,6 @@ final class Sites {
           }
         }
       }
-      if (slot.opening != null) {
-        slot.turns.warnIfStarved();
-      }
       slots.reportFault(slot);
     }
   }

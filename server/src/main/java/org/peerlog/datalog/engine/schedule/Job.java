@@ -64,6 +64,8 @@ final class Job {
   /** Takes the turn that begins at a time. */
   LongConsumer turn = _ -> {};
 
+  Runnable warnIfStarved = () -> {};
+
   Job(long query, Asker asker, long deadline) {
     this.query = query;
     this.asker = asker;

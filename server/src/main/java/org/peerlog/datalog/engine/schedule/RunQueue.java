@@ -257,6 +257,15 @@ final class RunQueue {
     }
   }
 
+  /** Those that are closed are dropped on the way. */
+  List<Job> waiting() {
+    List<Job> open = new ArrayList<>();
+    for (Lane lane : lanes) {
+      lane.removeIf(job -> job.isClosed || !open.add(job));
+    }
+    return open;
+  }
+
   boolean hasLightWork() {
     return small.size() + large.size() > 0;
   }

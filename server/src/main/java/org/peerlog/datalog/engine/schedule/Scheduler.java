@@ -58,9 +58,6 @@ public interface Scheduler {
     /** This long was spent on the query outside its slices: on opening it, reports or rows. */
     void countWork(long millis);
 
-    /** A site that gets no turn sends no report, so its origin would take it for slow in itself. */
-    void warnIfStarved();
-
     /** False while it has had only pins. */
     boolean hasHadWork();
 

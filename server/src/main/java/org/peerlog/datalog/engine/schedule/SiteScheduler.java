@@ -29,11 +29,13 @@ public final class SiteScheduler implements Scheduler {
   private static final long REPORTS_MILLIS = 2;
 
   private static final long FIRST_MILLIS = 1000;
+  private static final long WARNINGS_MILLIS = 250;
 
   private final WorkerClocks clocks;
   private final TimerQueue timers;
   private final RunQueue runQueue;
   private long countedDisplacedMillis;
+  private long nextWarningsAt = Long.MIN_VALUE;
 
   private record Deferred(int sender, Runnable apply) {}
 
@@ -49,6 +51,7 @@ public final class SiteScheduler implements Scheduler {
     var site = new ScheduledSite(task, job);
     job.askedAt = askedAt;
     job.turn = site::takeTurn;
+    job.warnIfStarved = site::warnIfStarved;
     return site;
   }
 
@@ -65,6 +68,10 @@ public final class SiteScheduler implements Scheduler {
   @Override
   public void work() {
     long now = clocks.nowMillis();
+    if (now >= nextWarningsAt) {
+      nextWarningsAt = now + WARNINGS_MILLIS;
+      runQueue.waiting().forEach(job -> job.warnIfStarved.run());
+    }
     if (runQueue.next(now) instanceof Job job) {
       job.turn.accept(now);
     }
@@ -123,8 +130,8 @@ public final class SiteScheduler implements Scheduler {
       }
     }
 
-    @Override
-    public void warnIfStarved() {
+    /** A site that gets no turn is silent, so its origin would take it for slow in itself. */
+    private void warnIfStarved() {
       runQueue.countWait(job, clocks.nowMillis());
       if (!hasWarned && 3 * job.criticalPath.load().queuedMillis() > job.allowedMillis()) {
         hasWarned = true;
