@@ -12,6 +12,9 @@ final class Account {
     /** The long work of its queries since the last of them ended. */
     long fruitlessMillis;
 
+    /** Its open queries that have {@linkplain RunningQuery#provesSmall proved small}. */
+    int small;
+
     long endedEver;
 
     /** Whether any of its queries has needed more than one node. */
@@ -50,6 +53,10 @@ final class Account {
 
   final Cost cost = new Cost();
   int waiting;
+
+  /** As {@link Shape#small}. */
+  int small;
+
   long overloadedUntil = Long.MIN_VALUE;
 
   /** What each of its places counts for, as of the book's last review. */
@@ -84,7 +91,7 @@ final class Account {
           Math.max(cost.millisHere(shape.millisHere(), 2), shareRun * shape.cost.leastMillisHere());
       double longest =
           Math.max(cost.longMillisOfOne(), shape.cost.longMillisOfOne() / (cost.ended + 1));
-      millis = Math.max(here, longest);
+      millis = Math.max(here, longest * (1 - small / (cost.open + 0.5)));
     }
     placeMicros = 1 + (long) (1000 * millis / patience);
   }
@@ -110,6 +117,11 @@ final class Account {
   /** Whether most of what it asks is served. */
   boolean isModest() {
     return cost.refused < 2 + cost.ended;
+  }
+
+  void countSmall(int queries) {
+    small += queries;
+    shape.small += queries;
   }
 
   void trust(double queries) {

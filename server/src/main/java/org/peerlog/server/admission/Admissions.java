@@ -62,6 +62,8 @@ public final class Admissions implements Queries {
    */
   private static final long COLD_MILLIS = 60_000;
 
+  private static final long LONGEST_IDLE_WAIT_MILLIS = 1500;
+
   /** A query is quick if it takes under this share of its time. */
   private static final double QUICK_SHARE = 0.12;
 
@@ -115,6 +117,13 @@ public final class Admissions implements Queries {
 
   private final StartQueue unstarted;
   private final Long2ObjectMap<RunningQuery> running = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** They wait for a place here, and came before any keeper was known. */
+  private final List<Ticket> keeperless = new ArrayList<>();
+
+  /** The queries that wait for a place, here or with a keeper. */
+  private int undecided;
+
   private long usedMillis;
   private long quickQueries;
   private volatile long loadedUntil = Long.MIN_VALUE;
@@ -209,8 +218,15 @@ public final class Admissions implements Queries {
             account,
             query.askedAt,
             query.deadline,
-            () -> unstarted.add(query),
-            reason -> refuse(query, reason));
+            () -> {
+              undecided--;
+              unstarted.add(query);
+            },
+            reason -> {
+              undecided--;
+              refuse(query, reason);
+            });
+    undecided++;
     query.ticket = ticket;
     // A keeper prices all of an origin's places alike, so those of many minutes would fill its
     // book.
@@ -227,6 +243,9 @@ public final class Admissions implements Queries {
       ticket.refuse(Reason.COLD, now);
     } else {
       ticket.book(keepers, isBystander, now);
+      if (keepers.isEmpty() && patience == 1 && !isBystander && ticket.isWaiting()) {
+        keeperless.add(ticket);
+      }
     }
   }
 
@@ -248,6 +267,7 @@ public final class Admissions implements Queries {
     update(
         now -> {
           book.setLinkFull(forecast.isOwnLinkSaidToBeFull());
+          keeperless.removeIf(each -> !each.isWaiting() || each.bookLate(bookings.keepers(now)));
           waiting.decideWaiting(now);
           bookings.giveUpWaiting(now);
           usedMillis += running.isEmpty() ? 0 : TICK_MILLIS;
@@ -256,9 +276,10 @@ public final class Admissions implements Queries {
           }
           boolean isLoaded = isLoaded(now);
           for (RunningQuery query : List.copyOf(running.values())) {
+            setSmall(query, query.provesSmall(now));
             review(query, isLoaded, now);
           }
-          unstarted.removeIf(query -> givesUp(query, now));
+          unstarted.removeIf(query -> givesUp(query, now) || startsOutOfTurn(query, now));
           needsTicks = running.size() + unstarted.size() + waiting.size() > 0 || bookings.hasNews();
         },
         /* mayNeedTicks= */ false);
@@ -346,8 +367,12 @@ public final class Admissions implements Queries {
 
   /** A query reports a queue only once it has got through, so silence shows little in a crowd. */
   private boolean isUnlikelyToBeQueued(RunningQuery query, long now) {
+    if (undecided > 0) {
+      return false; // A keeper may be about to say that it is full.
+    }
     boolean isColdAndBusy = usedMillis < COLD_MILLIS && book.hasBeenBusySince(query.askedAt);
-    boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy;
+    boolean cameInACrowd = query.startedAt >= query.ticket().dueAt || running.size() > 1;
+    boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy && !cameInACrowd;
     return isAlone
         ? now - query.startedAt >= 3 * TICK_MILLIS
         : now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now);
@@ -392,9 +417,15 @@ public final class Admissions implements Queries {
   private void release(RunningQuery query, boolean hasEnded, long now) {
     if (running.remove(query.id, query)) {
       unstarted.ended(query);
+      setSmall(query, false);
       query.ticket().release(hasEnded, now);
       waiting.decideWaiting(now);
     }
+  }
+
+  private static void setSmall(RunningQuery query, boolean isSmall) {
+    query.ticket().account.countSmall(Boolean.compare(isSmall, query.countsAsSmall));
+    query.countsAsSmall = isSmall;
   }
 
   synchronized void workedLong(RunningQuery query, long millis) {
@@ -517,6 +548,23 @@ public final class Admissions implements Queries {
     query.startedAt = now;
     running.put(query.id, query);
     decided.add(() -> query.admission.complete(query));
+  }
+
+  /**
+   * Those ahead of it are only waiting for other nodes, as in a loop, and it may have to as well.
+   */
+  private boolean startsOutOfTurn(RunningQuery query, long now) {
+    Account account = query.ticket().account;
+    boolean starts =
+        now - query.askedAt > LONGEST_IDLE_WAIT_MILLIS
+            && !book.areWorkersFull()
+            && account.cost.justEnded > book.workers
+            && !account.isFlooding()
+            && host.hasMemory();
+    if (starts) {
+      start(query, now);
+    }
+    return starts;
   }
 
   private void refuse(RunningQuery query, Reason reason) {

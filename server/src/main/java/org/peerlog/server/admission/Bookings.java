@@ -18,6 +18,9 @@ import org.peerlog.datalog.engine.wire.LoadNote;
 final class Bookings {
   private static final long CHOICE_MILLIS = 250;
 
+  /** A quiet origin hears of the hubs only in the replies to its first query. */
+  private static final long FIRST_CHOICE_MILLIS = 20;
+
   /** So few are all fairly busy at a light load, and each asks enough to learn its hubs soon. */
   private static final int FEW_NODES = 48;
 
@@ -75,10 +78,10 @@ final class Bookings {
 
   void choose(long now) {
     if (now >= choiceLapsesAt) {
-      choiceLapsesAt = now + CHOICE_MILLIS;
       List<Neighbour> all = neighbours.values().stream().filter(each -> each.node != here).toList();
       all.forEach(each -> each.rankedBusyPercent = each.busyPercent);
       chosen = hubs.chooseKeepers(all, chosen);
+      choiceLapsesAt = now + (chosen.isEmpty() ? FIRST_CHOICE_MILLIS : CHOICE_MILLIS);
       ownHub = chosen.isEmpty() ? hubs.busiest(all, chosen) : chosen.getFirst();
     }
   }

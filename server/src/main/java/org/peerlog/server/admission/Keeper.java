@@ -139,8 +139,13 @@ final class Keeper {
         refusedAt = now;
         pausedUntil = now + pauseMillis;
         told = claim == claims ? told - 1 : told;
-        release(false, now);
-        ticket.refuse(Reason.KEEPER_FULL, now);
+        if (ticket.isBesideAFlood()) { // Had that been known when it came, it would not have asked.
+          changed(now);
+          ticket.bookedBy(this, now);
+        } else {
+          release(false, now);
+          ticket.refuse(Reason.KEEPER_FULL, now);
+        }
       }
     }
   }

@@ -29,6 +29,8 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   /** The nodes that a query has reached by this age are noted, though it goes on. */
   private static final long NOTED_MILLIS = 500;
 
+  private static final int FEW_NODES = 4;
+
   private static final long LAST_CHANCE_MILLIS = 750;
   private static final long TOO_LATE_MILLIS = 950;
 
@@ -57,6 +59,7 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   @Nullable Ticket ticket;
   long startedAt;
   long startedWithMicros;
+  boolean countsAsSmall;
 
   /** For how long of its time this node has had signs of load. */
   long loadedMillis;
@@ -66,6 +69,8 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   private volatile Queries.@Nullable Client client;
   private volatile Load load = Load.NONE;
   private volatile boolean wasStarved;
+  private volatile int nodesReached;
+  private volatile boolean isLong;
 
   // Confined to the query's worker.
   private final IntSet nodes = new IntOpenHashSet();
@@ -106,6 +111,11 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   /** Whether one node has spent a third of the time on it, and none that it needs is full. */
   boolean isWorkedOn(long now) {
     return !hasMetAFullNode && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
+  }
+
+  /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */
+  boolean provesSmall(long now) {
+    return now - startedAt > NOTED_MILLIS && nodesReached >= FEW_NODES && !isLong;
   }
 
   boolean hasSomethingToSend() {
@@ -182,6 +192,7 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   @Override
   public void progress(int node, Load reported) {
     load = load.worst(reported);
+    nodesReached = nodes.size();
     if (!hasMetAFullNode && admissions.saysItIsFull(node)) {
       hasMetAFullNode = true;
     }
@@ -202,6 +213,7 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
     if (millis > countedMillis) {
       long more = Math.max(0, Math.min(millis, host.nowMillis() - askedAt) - countedMillis);
       countedMillis += more;
+      isLong = true;
       admissions.workedLong(this, more);
     }
   }

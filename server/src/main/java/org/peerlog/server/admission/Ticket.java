@@ -79,8 +79,19 @@ final class Ticket {
     }
   }
 
+  /** For one that is waiting, and has no keeper yet. Returns whether it now has. */
+  boolean bookLate(List<Keeper> keepers) {
+    lackingPlaces += keepers.size();
+    keepers.forEach(keeper -> keeper.ask(this));
+    return !keepers.isEmpty();
+  }
+
   boolean isOneTooMany(long now) {
     return waiting.hasGivenTooMany(request, now);
+  }
+
+  boolean isBesideAFlood() {
+    return book.isBesideAFlood(account);
   }
 
   boolean isBeyondCap() {

@@ -209,7 +209,7 @@ final class WaitingList {
   }
 
   private double millisAtWorst(Account account, int more) {
-    return (double) (account.shape.cost.open + more)
+    return (double) (account.shape.cost.open - account.shape.small + more)
         * UNKNOWN_MILLIS
         / book.workers
         / account.patience;
@@ -231,8 +231,10 @@ final class WaitingList {
         && millisAtWorst(account, 0) > MOST_SHARE * (request.deadline - now) / account.patience;
   }
 
+  /** One or two requests are no rate of arrival. */
   private boolean isOverloadComing(double millisLeft, long now) {
-    return comingMillis(now) > STANDING_SHARE * millisLeft
+    return waiting.size() > firstPlaces + 1
+        && comingMillis(now) > STANDING_SHARE * millisLeft
         && demandMillis(now) > MOST_SHARE * millisLeft;
   }
 
