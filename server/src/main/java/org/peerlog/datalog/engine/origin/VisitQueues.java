@@ -18,9 +18,9 @@ import org.peerlog.datalog.engine.wire.Visit;
  * Holds what one attempt's walk has for each node, and decides when that leaves. See
  * journal/visits-at-the-origin.md.
  *
- * <p>A usual walk goes in {@link Round}s. A <i>long</i> walk, which is large and has minutes left, has
- * none: a node's calls leave once they are many or old, and no visit to it is out. So work waits at
- * origins, and a slow supplier gets fewer and larger frames.
+ * <p>A usual walk goes in {@link Round}s. A <i>long</i> walk, which is large and has minutes left,
+ * has none: a node's calls leave once they are many or old, and no visit to it is out. So work
+ * waits at origins, and a slow supplier gets fewer and larger frames.
  *
  * <p>Invariant: a call that has been added is in a queue, or in a visit that is out, or has been
  * given to the {@link Sender} for the tables, until the reply to its visit comes.
@@ -32,7 +32,9 @@ final class VisitQueues {
   /** And over this, the calls that make a walk large, usually 4,096. */
   private static final int LARGE_WALK_DIVISOR = 256;
 
-  /** A usual walk's full visits follow one another, so that the node and the origin work together. */
+  /**
+   * A usual walk's full visits follow one another, so that the node and the origin work together.
+   */
   private static final int MOST_OUT = 8;
 
   /** Whatever a node's credit is. */
