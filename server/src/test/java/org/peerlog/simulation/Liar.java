@@ -31,12 +31,15 @@ import org.peerlog.datalog.engine.wire.Batch;
 import org.peerlog.datalog.engine.wire.CallHeader;
 import org.peerlog.datalog.engine.wire.Codec;
 import org.peerlog.datalog.engine.wire.CriticalPath;
+import org.peerlog.datalog.engine.wire.EndedQueries;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.ReturnAddress;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.engine.wire.WalkShape;
 import org.peerlog.datalog.plan.Continuation;
@@ -66,6 +69,10 @@ final class Liar {
     SPEAK_FOR_A_VISIT,
     /** Says that it has sent its own open calls directly, and sends none. */
     WITHHOLD_CALLS,
+    /** Replies to a visit to another node. */
+    REPLY_TO_VISIT,
+    /** Adds to its own reply a record of another's peer. */
+    FORGE_RECORD,
     /** Visits a node as only the origin may. */
     VISIT,
     /** Sends what only the origin may. */
@@ -125,6 +132,9 @@ final class Liar {
     long site;
     @Nullable Long enginesSite;
     int[] waiting = {};
+
+    /** By id, how many calls each visit to it had. */
+    final Map<Integer, Integer> callsOfVisits = new HashMap<>();
 
     /** For each report that it has sent, the number of its engine's last report by then. */
     final List<Integer> enginesReports = new ArrayList<>();
@@ -240,13 +250,20 @@ final class Liar {
     if (!(attempts.get(key) instanceof Known known) || known.origin == node) {
       return frame;
     }
+    if (from == node && message instanceof VisitReply reply) {
+      return codec.encode(falsify(known, reply));
+    }
     if (from == node) {
       return message instanceof Message.Report report ? renumber(known, report) : frame;
     }
     if (message instanceof Message.Work work) {
       overhear(new Overheard(known, message, from, to, work.id()), work.batch());
-    } else if (message instanceof Message.Visit visit) {
+    } else if (message instanceof Message.TableCalls visit) {
       overhear(new Overheard(known, message, from, to, visit.id()), asBatch(known, visit));
+    } else if (message instanceof Visit visit && to == node) {
+      known.callsOfVisits.put(visit.id(), WalkEntries.read(visit.calls()).size());
+    } else if (message instanceof Visit visit) {
+      overhear(new Overheard(known, message, from, to, visit.id()), new byte[0]);
     } else if (message instanceof Message.Bundle bundle) {
       var checks = new Overheard(known, message, from, to, 0);
       if (lies.contains(Lie.REPLY_TO_CHECK) && !bundle.letters().isEmpty() && wantsToLie(checks)) {
@@ -287,20 +304,45 @@ final class Liar {
     int sequence = known.enginesReports.size() - 1;
     var copy = Forgeries.Report.copyOf(report);
     if (lies.contains(Lie.WITHHOLD_CALLS)) {
-      copy.visited.replaceAll(Liar::withAllKept);
+      copy.visited.replaceAll(this::withAllKept);
     }
     return codec.encode(copy.build(report, known.site, sequence));
   }
 
-  private static Message.Visited withAllKept(Message.Visited honest) {
+  private VisitReply falsify(Known known, VisitReply honest) {
+    Lie lie = dice.pick(lies);
+    if (liesTo(honest.query()).size() >= liesPerQuery || !dice.chance(eagerness)) {
+      return honest;
+    }
+    VisitReply forged = lie == Lie.HINT ? VisitLies.withHint(honest, falsePath()) : null;
+    if (lie == Lie.FORGE_RECORD
+        && known.callsOfVisits.get(honest.visit()) instanceof Integer asked) {
+      forged = VisitLies.withForgedRecord(honest, asked, this::isOwn, dice);
+    }
+    if (forged == null) {
+      return honest;
+    }
+    told.computeIfAbsent(honest.query(), _ -> new ArrayList<>()).add(lie);
+    return forged;
+  }
+
+  /** But for the calls to its own peers, since to hold those back is to lie about its own facts. */
+  private Message.Visited withAllKept(Message.Visited honest) {
     List<WalkEntries.Entry> kept =
         WalkEntries.read(honest.entries()).stream()
             .map(
                 it ->
                     new WalkEntries.Entry(
-                        it.flags() | WalkEntry.KEPT, it.peer(), it.binding(), it.answers()))
+                        it.flags() | (isOwn(it.peer()) ? 0 : WalkEntry.KEPT),
+                        it.peer(),
+                        it.binding(),
+                        it.answers()))
             .toList();
     return new Message.Visited(honest.addressDigest(), honest.tag(), WalkEntries.write(kept));
+  }
+
+  private boolean isOwn(int peer) {
+    return requireNonNull(directory.peer(peer)).livesOn(node);
   }
 
   private void overhear(Overheard heard, byte[] batch) {
@@ -334,11 +376,21 @@ final class Liar {
       case SPEAK_FOR_A_VISIT -> {
         return speakForOthers(heard, calls);
       }
-      case WITHHOLD_CALLS -> {
+      case WITHHOLD_CALLS, FORGE_RECORD -> {
         return false;
       }
+      case REPLY_TO_VISIT -> {
+        if (!(heard.message instanceof Visit visit)) {
+          return false;
+        }
+        inject(heard.known.origin, VisitLies.replyTo(visit, dice));
+      }
       case VISIT -> {
-        if (!(heard.message instanceof Message.Visit visit)) {
+        if (heard.message instanceof Visit visit && visit.calls().length > 0) {
+          inject(heard.to, VisitLies.posing(visit, madeUp(1)));
+          return true;
+        }
+        if (!(heard.message instanceof Message.TableCalls visit)) {
           return false;
         }
         var madeUp =
@@ -349,7 +401,7 @@ final class Liar {
                 Row.EMPTY);
         inject(
             heard.to,
-            new Message.Visit(
+            new Message.TableCalls(
                 visit.query(),
                 visit.attempt(),
                 visit.id(),
@@ -407,7 +459,7 @@ final class Liar {
   }
 
   /** The calls of a visit as a site would send them, so that every other lie is tried on them. */
-  private byte[] asBatch(Known known, Message.Visit visit) {
+  private byte[] asBatch(Known known, Message.TableCalls visit) {
     Route route = Terms.decode(known.terms).route();
     WalkShape shape = WalkShape.decode(visit.shape());
     CallHeader header =
@@ -462,6 +514,7 @@ final class Liar {
         dice.pick(
             List.of(
                 new Message.Finish(query, attempt),
+                new EndedQueries(new long[] {query}),
                 new Message.Release(query, attempt, dice.bits(), dice.below(2), 1000),
                 new Message.VersionPins(query, attempt, heard.known.terms, millis, old))));
   }
@@ -610,6 +663,12 @@ final class Liar {
 
   /** With the version that the true reply will most likely have. */
   private boolean replyToChecks(Overheard heard) {
+    if (heard.message instanceof Visit visit && !visit.checks().isEmpty()) {
+      inject(
+          heard.known.origin,
+          VisitLies.replyToChecks(visit, network.links(), madeUp(1), consortium));
+      return true;
+    }
     if (!(heard.message instanceof Message.Bundle bundle) || bundle.letters().isEmpty()) {
       return false;
     }

@@ -27,6 +27,11 @@ public interface BindingMeter {
     return false;
   }
 
+  /** Whether they may be at any peer, as far as the goal alone tells. */
+  default boolean mayCharge(Goal goal) {
+    return false;
+  }
+
   default Row keyOf(Goal goal, Row binding) {
     return binding.columns(0, 1);
   }

@@ -27,6 +27,7 @@ final class InlineResults {
   private final MemoryAccount memory;
   private final Map<Call, Result> answers = new HashMap<>();
   private final Map<Plan, Set<Call>> abandoned = new HashMap<>();
+  private long bytes;
 
   private record Call(Plan plan, List<Value> binding) {
     Call(Plan plan, Value[] frame) {
@@ -38,7 +39,7 @@ final class InlineResults {
     }
   }
 
-  private record Result(Page answers, @Nullable IntList lookups) {}
+  private record Result(Page answers, @Nullable IntList lookups, Days days) {}
 
   InlineResults(MemoryAccount memory) {
     this.memory = memory;
@@ -54,18 +55,20 @@ final class InlineResults {
     } else {
       result.lookups.forEach(usage::dependOn);
     }
+    usage.days = usage.days.and(result.days);
     return result.answers;
   }
 
   /**
    * @param lookups at least those that the answers rest on; null if they are not known
+   * @param days at most those on which they hold, if the lookups are known
    */
-  void put(Plan plan, Value[] frame, Page found, @Nullable IntList lookups) {
+  void put(Plan plan, Value[] frame, Page found, @Nullable IntList lookups, Days days) {
     var call = new Call(plan, frame);
     List<Value> cells = Arrays.asList(found.cells()).subList(0, found.rows() * plan.answerWidth());
     long lookupBytes = lookups == null ? 0 : (long) Integer.BYTES * lookups.size();
-    memory.reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(cells) + lookupBytes);
-    answers.put(call, new Result(found, lookups));
+    reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(cells) + lookupBytes);
+    answers.put(call, new Result(found, lookups, days));
   }
 
   /** Whether that call could not be finished inline, or too many others of its plan. */
@@ -76,8 +79,17 @@ final class InlineResults {
 
   void abandon(Plan plan, Value[] frame) {
     var call = new Call(plan, frame);
-    memory.reserve(RESULT_BYTES + bytesOf(call.binding));
+    reserve(RESULT_BYTES + bytesOf(call.binding));
     abandoned.computeIfAbsent(plan, _ -> new HashSet<>()).add(call);
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  private void reserve(long more) {
+    memory.reserve(more);
+    bytes += more;
   }
 
   private static long bytesOf(List<Value> values) {

@@ -4,7 +4,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;
@@ -20,7 +22,9 @@ public interface CoordinatorContext extends MessageSink {
 
   NodeHealth health();
 
-  Beat beat();
+  EngineLimits limits();
+
+  Hints hints();
 
   PullPolicy pullPolicy();
 
@@ -37,6 +41,12 @@ public interface CoordinatorContext extends MessageSink {
 
   /** Like {@link #send}, for a message that nothing waits for. */
   int sendLater(int node, Message message);
+
+  /** That node is to hear that the query is over, with its next visit. */
+  void queryEnded(int node, long query);
+
+  /** Those that a visit to that node is to name. */
+  long[] takeEndedQueries(int node);
 
   long freshId();
 

@@ -1,0 +1,277 @@
+package org.peerlog.datalog.engine.origin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.path.WalkPaths;
+import org.peerlog.datalog.engine.table.WalkStart;
+import org.peerlog.datalog.engine.wire.CriticalPath;
+import org.peerlog.datalog.engine.wire.FaultCause;
+import org.peerlog.datalog.engine.wire.FaultException;
+import org.peerlog.datalog.engine.wire.LinkRecords;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Route;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.datalog.value.Row;
+
+/**
+ * Joins the parts of an attempt's walk: replies and reports go to the {@link PulledWalk} and the
+ * {@link WalkPaths}, what those find due goes to the {@link VisitQueues}, and what leaves them
+ * becomes frames.
+ *
+ * <p>Invariant: the walk is over when no visit is out, no call is due, and the ledger is settled. A
+ * visit is outside the ledger, since its reply leaves nothing in its node's hands.
+ */
+final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, WalkPaths.Listener {
+  final PulledWalk records;
+  final VisitQueues visits;
+
+  private final CoordinatorContext context;
+  private final Host host;
+  private final Setting of;
+  private final WalkSubgoals subgoals;
+  private @Nullable WalkPaths paths;
+
+  /** That of the reply or the report which is being taken. */
+  private CriticalPath takenPath = CriticalPath.START;
+
+  private long takenAt;
+  private boolean hasOtherVersion;
+
+  /** The attempt that it is a part of. */
+  record Setting(
+      long query,
+      long attempt,
+      byte[] terms,
+      Route route,
+      Directory directory,
+      long startedAt,
+      long deadline,
+      MemoryAccount memory,
+      SentRows rows,
+      InvolvedNodes nodes) {}
+
+  interface Host {
+    void send(int node, Message message);
+
+    long millisLeft();
+
+    /** Enters a message of the origin's in the ledger, and returns its id. */
+    long produce(int node, List<Integer> peers);
+
+    boolean hasOutstanding(int sender, int receiver);
+
+    /** For a message to that node's site, which may have them already. */
+    byte[] termsFor(int node);
+
+    /** The versions of that node's peers that earlier attempts have seen, unless in the terms. */
+    List<Message.Version> pinsAt(int node);
+
+    /** That peer's reply to a check has been followed. False if the query has another version. */
+    boolean adoptChecked(int peer);
+
+    /** What a node has done. Returns false if the query has another version of such a peer. */
+    boolean take(int sender, List<Message.PeerWork> peers, List<Message.Failure> failures);
+
+    /** See {@link PulledWalk.Listener#unreachable}. */
+    void unreachable(int caller, Peer peer);
+  }
+
+  AttemptWalk(
+      CoordinatorContext context, Host host, Setting of, WalkStart start, WalkSubgoals subgoals) {
+    this.context = context;
+    this.host = host;
+    this.of = of;
+    this.subgoals = subgoals;
+    PullPolicy policy = context.pullPolicy();
+    long narrowMillis =
+        policy.narrowMillis(context.load(), of.directory.nodes().size(), host.millisLeft());
+    visits =
+        new VisitQueues(
+            this,
+            subgoals,
+            new VisitQueues.Pace(
+                context.node(),
+                policy.isNetworkSlow(),
+                of.startedAt + narrowMillis,
+                of.deadline,
+                context.limits()));
+    records = new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.rows, this);
+  }
+
+  /** See {@link PulledWalk#visitUntaken}. */
+  void visitUntaken() {
+    takenAt = context.nowMillis();
+    records.visitUntaken();
+  }
+
+  /**
+   * @throws FaultException if it is garbled
+   */
+  void take(int sender, Message.Report report) {
+    takenPath = report.criticalPath();
+    takenAt = context.nowMillis();
+    visits.heardFrom(sender, takenAt);
+    try {
+      report.visited().forEach(visited -> records.take(sender, visited));
+    } catch (MalformedException _) {
+      throw new FaultException(new FaultCause.LinkLost(sender));
+    }
+  }
+
+  /**
+   * Returns false if a path has led through a peer of which the query has another version.
+   *
+   * @param calls of the reply's visit; null if it had only checks
+   * @param trustsChecks false if the sender may have answered them at too late a version
+   * @throws FaultException if the reply is garbled
+   */
+  boolean take(int sender, @Nullable SentCalls calls, VisitReply reply, boolean trustsChecks) {
+    takenPath = reply.criticalPath();
+    takenAt = context.nowMillis();
+    try {
+      if (calls != null) {
+        records.take(sender, calls, reply.records());
+        if (!reply.paths().hints().isEmpty()) {
+          paths().takeHints(reply.paths());
+        }
+        visits.replied(reply.visit(), reply.credit(), takenAt);
+      } else if (reply.records().length() == 0) {
+        visits.takeOvertaken(sender, reply.visit(), takenAt).forEach(records::callAgain);
+      }
+    } catch (MalformedException _) {
+      throw new FaultException(new FaultCause.LinkLost(sender));
+    }
+    visits.heardFrom(sender, takenAt);
+    if (paths != null && !records.isAbandoned()) {
+      if (trustsChecks) {
+        paths.takeReplies(sender, reply.paths());
+      }
+      paths.follow();
+    }
+    return !hasOtherVersion;
+  }
+
+  private WalkPaths paths() {
+    if (paths == null) {
+      paths = new WalkPaths(context.hints(), link -> nodeOf(link.peer()), of.memory, this);
+    }
+    return paths;
+  }
+
+  private int nodeOf(int peer) {
+    return of.directory.peer(peer) instanceof Peer known ? of.route.nodeOf(known) : Route.NOWHERE;
+  }
+
+  @Override
+  public void check(Visit.Check check, int node) {
+    visits.addCheck(node, check, takenPath, takenAt);
+  }
+
+  @Override
+  public boolean reached(int peer, Row binding, @Nullable LinkRecords given) {
+    hasOtherVersion |= !host.adoptChecked(peer);
+    int number = hasOtherVersion || records.isAbandoned() ? -1 : records.wantLink(peer, binding);
+    if (number >= 0
+        && given != null
+        && given.work().peer() == peer
+        && subgoals.isWhollyUntaken(number)) {
+      hasOtherVersion = !host.take(nodeOf(peer), List.of(given.work()), List.of());
+      try {
+        if (!hasOtherVersion) {
+          records.takeLink(number, given.entries());
+        }
+      } catch (MalformedException _) {
+        throw new FaultException(new FaultCause.LinkLost(nodeOf(peer)));
+      }
+    }
+    return number >= 0;
+  }
+
+  @Override
+  public boolean takesVisits(int node) {
+    return context.wireVersion(node) >= Visit.FIRST_WIRE_VERSION;
+  }
+
+  /** One frame at a time may always go, since others have then congested the link. */
+  @Override
+  public boolean isCongested(int node) {
+    return context.links().isCongested(node) && host.hasOutstanding(context.node(), node);
+  }
+
+  @Override
+  public void visit(
+      int node,
+      int id,
+      SentCalls calls,
+      List<Visit.Check> checks,
+      CriticalPath path,
+      boolean isLong) {
+    of.nodes.sentVisit(node, !calls.isEmpty(), !checks.isEmpty(), context.nowMillis());
+    host.send(
+        node,
+        new Visit(
+            of.query,
+            of.attempt,
+            id,
+            of.terms,
+            path,
+            host.millisLeft(),
+            isLong,
+            records.shape,
+            host.pinsAt(node),
+            calls.takeEntries(),
+            checks,
+            context.takeEndedQueries(node)));
+  }
+
+  @Override
+  public void callTables(int node, SentCalls calls, CriticalPath path) {
+    host.send(
+        node,
+        new Message.TableCalls(
+            of.query,
+            of.attempt,
+            host.produce(node, calls.peers()),
+            host.termsFor(node),
+            path,
+            host.millisLeft(),
+            /* isWide= */ false,
+            records.shape,
+            records.start.address().inbox(),
+            records.start.tag(),
+            calls.takeEntries()));
+  }
+
+  @Override
+  public void batchForTables(byte[] batch) {
+    long message = host.produce(context.node(), List.of(AwaitedPeers.ANY_PEER));
+    context.deliver(
+        context.node(),
+        new Message.Work(of.query, of.attempt, message, of.terms, takenPath, 0, batch));
+  }
+
+  @Override
+  public void due(int node, int number) {
+    visits.add(node, number, takenPath, takenAt);
+  }
+
+  @Override
+  public void dueForTables(int node, int number, int parts) {
+    visits.addForTables(node, number, parts, takenPath, takenAt);
+  }
+
+  @Override
+  public void refused(Peer peer) {
+    context.pullPolicy().refusedOpenCall(peer.id(), context.nowMillis());
+  }
+
+  @Override
+  public void unreachable(int caller, Peer peer) {
+    host.unreachable(caller, peer);
+  }
+}
