@@ -1,11 +1,8 @@
 # B633: `where-used` ends with `limit` at a large member, though its answer is tiny
 
-- Status: open
+- Status: mended
 - Promises: P27, P29, P74
-- Tests: caveats/where_used_ends_with_limit.py
-- Kind: operations
-- Symptom: `where-used`, and `why` for a row of `portfolio`, hold the parts of all the peer's products at once. So they end with `limit` at a large member, though the answer is tiny: at about 400,000 parts on a heap of 512 MiB.
-- Workaround: Give the asked node a larger heap.
+- Tests: LargePortfolioTest, caveats/where_used_ends_with_limit.py
 
 ## How it showed
 
@@ -26,3 +23,8 @@ This is from reading the code; nothing was built. A portfolio's product has the 
 
 So the rows would depend on the memory that was free, and an honest record could fail to verify. A fix must first carry each such part's kinds of use from slice to slice, and climb in a second pass.
 Each slice would also still derive the whole catalogue, as in [B917](B917-portfolio-without-a-product-list-ends-with-limit.md).
+
+## Fix
+
+The parts [page to disk](../paged-tables.md), so nothing is sliced. `why` takes its dossiers straight from the walk, and proves the way down from one product.
+The case then still failed: deriving the catalogue kept each product's bill as a costly inline result. A large query now forgets those that it has not asked for again.

@@ -25,5 +25,5 @@ The case above: see [B1643](B1643-catalogue-climbs-from-every-assembly.md).
 
 ## What is left
 
-Each slice still derives the whole catalogue, so the 400,000 listed products end with `limit`, in 3 of 3 runs. [Cutting ranges further](B1641-portfolio-gives-up-on-a-range-that-could-be-cut.md) did not help them.
-A fix must put the range into a copy of the peer's own rules for `catalogue`, and must stop `SlicePlanner` and `MergedFindings` from keeping every name. That was not tried.
+Ranges are gone, and the parts [page to disk](../paged-tables.md). But the catalogue is derived in the general tables, where each product has tasks and subscriptions on the heap.
+So the 400,000 listed products still end with `limit`. A fix must take the roots into the walk as they are read, a batch at a time. That was not tried.

@@ -62,6 +62,7 @@ final class SpillFiles implements SpillSpace {
     private long size;
     private volatile boolean isClosed;
     private boolean hasFailed;
+    private boolean hasBeenRefused;
 
     @Override
     public synchronized @Nullable Extent store(ByteBuffer bytes) {
@@ -78,6 +79,13 @@ final class SpillFiles implements SpillSpace {
           transfer(file::write, bytes, size);
           size += length;
           return new FileExtent(file, size - length);
+        }
+        if (!hasBeenRefused && !isClosed && !hasFailed) {
+          hasBeenRefused = true;
+          log.warn(
+              "A large request has no more room in {}: the disk is nearly full, or request.spill is"
+                  + " used up",
+              folder);
         }
       } catch (IOException e) {
         hasFailed = true;

@@ -1,11 +1,15 @@
 package org.peerlog.datalog.engine.evaluation;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.memory.MemoryAccount;
@@ -15,17 +19,25 @@ import org.peerlog.datalog.value.Value;
 
 /**
  * What one query has learned about the costly inline calls at one peer, so that it pays for each
- * only once. Cheap calls are not kept, since it costs less to work them out again.
+ * only once. Cheap calls are not kept, since it costs less to work them out again. Nor are those
+ * that were never repeated, once the query holds much memory.
  */
 final class InlineResults {
-  private static final int RESULT_BYTES = 160;
+  private static final int RESULT_BYTES = 208;
   private static final int VALUE_BYTES = 32;
+
+  /** A result has at least so many others' time in which to be asked for again. */
+  private static final int LEAST_UNREPEATED = 64;
 
   /** After so many calls of one plan, it is cheaper to leave the rest to the tables unlisted. */
   private static final int MOST_ABANDONED = 1024;
 
   private final MemoryAccount memory;
   private final Map<Call, Result> answers = new HashMap<>();
+
+  /** The calls whose results have not been asked for again, oldest first. */
+  private final SequencedSet<Call> unrepeated = new LinkedHashSet<>();
+
   private final Map<Plan, Set<Call>> abandoned = new HashMap<>();
   private long bytes;
 
@@ -39,7 +51,7 @@ final class InlineResults {
     }
   }
 
-  private record Result(Page answers, @Nullable IntList lookups, Days days) {}
+  private record Result(Page answers, @Nullable IntList lookups, Days days, long bytes) {}
 
   InlineResults(MemoryAccount memory) {
     this.memory = memory;
@@ -47,9 +59,11 @@ final class InlineResults {
 
   /** The usage then rests on all that the answers do. */
   @Nullable Page get(Plan plan, Value[] frame, Usage usage) {
-    if (!(answers.get(new Call(plan, frame)) instanceof Result result)) {
+    var call = new Call(plan, frame);
+    if (!(answers.get(call) instanceof Result result)) {
       return null;
     }
+    unrepeated.remove(call);
     if (result.lookups == null) {
       usage.isRepeatable = false;
     } else {
@@ -67,8 +81,15 @@ final class InlineResults {
     var call = new Call(plan, frame);
     List<Value> cells = Arrays.asList(found.cells()).subList(0, found.rows() * plan.answerWidth());
     long lookupBytes = lookups == null ? 0 : (long) Integer.BYTES * lookups.size();
-    reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(cells) + lookupBytes);
-    answers.put(call, new Result(found, lookups, days));
+    long size = RESULT_BYTES + bytesOf(call.binding) + bytesOf(cells) + lookupBytes;
+    while (unrepeated.size() > LEAST_UNREPEATED && memory.shouldSpill()) {
+      long freed = requireNonNull(answers.remove(unrepeated.removeFirst())).bytes;
+      memory.release(freed);
+      bytes -= freed;
+    }
+    reserve(size);
+    answers.put(call, new Result(found, lookups, days, size));
+    unrepeated.add(call);
   }
 
   /** Whether that call could not be finished inline, or too many others of its plan. */
