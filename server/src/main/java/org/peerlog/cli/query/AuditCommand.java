@@ -39,11 +39,20 @@ public final class AuditCommand implements Callable<Integer> {
       description = "Audit all of the peer's products, and list only the parts that do not pass.")
   boolean all;
 
+  @Option(
+      names = "--by-product",
+      order = 0,
+      description = "With --all: list each product with its own result, and whom it waits for.")
+  boolean byProduct;
+
   @Mixin FindingsOptions options = new FindingsOptions();
 
   @Override
   public Integer call() throws IOException {
     List<String> products = parts.stream().distinct().toList();
+    if (byProduct && !all) {
+      throw Failure.badInput("--by-product goes with --all");
+    }
     if (all != products.isEmpty()) {
       throw Failure.badInput("give the parts to audit, or --all, but not both");
     }
@@ -54,7 +63,8 @@ public final class AuditCommand implements Callable<Integer> {
     PeerClient peer = options.connect();
     var audits = new ArrayList<AuditResult>();
     if (all) {
-      audits.add(options.ask(peer, "All products of " + peer.peer(), Query.ofForm("portfolio")));
+      Query form = Query.ofForm(byProduct ? "products" : "portfolio");
+      audits.add(options.ask(peer, "All products of " + peer.peer(), form));
     }
     for (String product : products) {
       audits.add(options.ask(peer, product, Query.ofForm("upstream").with("part", product)));
