@@ -3,6 +3,9 @@
  * and tokens that ask. Depends only on {@code fairness}, and has no thread or clock, so the engine
  * may use it. Start at {@link org.peerlog.datalog.memory.MemoryAccount}.
  *
+ * <p>An account may let its {@link org.peerlog.datalog.memory.Pages} wait on disk, which it reaches
+ * only through a {@link org.peerlog.datalog.memory.SpillSpace}.
+ *
  * <p>Every queue or collection whose size a stranger, a client or a member can influence has a
  * fixed bound, or an account that pays for it. Its package's description lists it, and a new one
  * needs a line there. In those lists, "account" is the request's {@code MemoryAccount}, "quota" is

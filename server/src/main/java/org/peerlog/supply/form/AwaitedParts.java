@@ -18,9 +18,9 @@ final class AwaitedParts {
   /** They count the rows of the kind {@link EvidenceQuery#ADDED_SOURCE}. */
   static final String RULES =
       """
-      form_row(19, P, M, Rows, bill, "", "", "", "", "") :- SPARSE,
+      form_row(19, P, M, Rows, "bill", "", "", "", "", "") :- SPARSE,
           Kind != 4, Rows = count { C, K : form__added_source@M(P, C, K) }.
-      form_row(19, P, M, Rows, none, "", "", "", "", "") :- SPARSE,
+      form_row(19, P, M, Rows, "none", "", "", "", "", "") :- SPARSE,
           Kind != 3, Rows = count { C, K : source@M(P, C, K) }.
       """;
 

@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
@@ -40,6 +42,12 @@ final class FormServer implements AutoCloseable {
 
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (exchange.getRequestMethod().equals("GET")) { // The monitor then asks for no recalls.
+        byte[] none = "{\"forms\": []}".getBytes(UTF_8);
+        exchange.sendResponseHeaders(200, none.length);
+        exchange.getResponseBody().write(none);
+        return;
+      }
       JsonNode request = new ObjectMapper().readTree(exchange.getRequestBody());
       List<String> parameters = new ArrayList<>();
       request

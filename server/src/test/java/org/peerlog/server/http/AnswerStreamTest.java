@@ -273,6 +273,26 @@ class AnswerStreamTest {
   }
 
   @Test
+  @Tag("long")
+  void aLongWalkShowsItsProgressInTheEndThoughItsAdmissionStaysProvisional() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      api.isOnProvisionalAdmission = true;
+      var answer = api.query("{\"query\": \"?- e(N, T).\", \"deadline_ms\": 600000}");
+      TestApi.Asked asked = api.asked();
+      asked.listener().progress(100_000);
+      assertThat(asked.listener().mayBeRefused()).isTrue();
+      Thread.sleep(Duration.ofSeconds(10));
+      asked.listener().progress(120_000);
+      assertThat(asked.listener().mayBeRefused()).isFalse();
+      Iterator<JsonNode> lines = answer.get();
+      assertThat(lines.next().has("columns")).isTrue();
+      assertThat(lines.next()).isEqualTo(parse("{\"progress\": {\"parts\": 120000}}"));
+      asked.listener().verdict(COMPLETE);
+      assertThat(lines.next().path("status").asText()).isEqualTo("complete");
+    }
+  }
+
+  @Test
   void rowsHeldDuringProvisionalAdmissionAllArriveOnceItIsOver() throws Exception {
     try (var api = new TestApi(folder, ROOMY)) {
       api.isOnProvisionalAdmission = true;

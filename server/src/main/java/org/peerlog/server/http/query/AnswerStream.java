@@ -52,6 +52,12 @@ final class AnswerStream implements Queries.Client {
   /** How long after the deadline the engine has for its verdict, of the second that is promised. */
   static final Duration GRACE = Duration.ofMillis(700);
 
+  /** A walk that may take so long is expected to be slow under load, and not refused for that. */
+  private static final Duration LONG_DEADLINE = Duration.ofMinutes(1);
+
+  /** After this, such a walk shows its progress though admission has not confirmed it. */
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
+
   /** After so many parts, an answer waits for its turn on the event loop before each. */
   private static final int PARTS_AT_ONCE = 4;
 
@@ -250,6 +256,10 @@ final class AnswerStream implements Queries.Client {
     if (format.showsProgress()) {
       unsentProgress = parts;
       hasHadNews = true;
+      if (deadline.compareTo(LONG_DEADLINE) >= 0
+          && call.exchange().sinceArrival().compareTo(LONGEST_HOLD) >= 0) {
+        confirmed();
+      }
       sendSoon();
     }
   }
