@@ -32,7 +32,7 @@ class GeneralEngineTest {
       Set.of(
           ("accepted basis certificate component covered_by ends evidence finding imported listed"
                   + " makes outside part product raw revoked sharer source standard status uses"
-                  + " vouched_for")
+                  + " vouched_for declaration notice restricted restricts shipped")
               .split(" "));
 
   private static final String OTHER_WORDS =

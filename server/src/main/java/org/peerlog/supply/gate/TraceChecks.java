@@ -90,8 +90,12 @@ record TraceChecks(@Nullable Check name, BiConsumer<Proposal, LoadNotes> action)
       Value[] row = rows.row();
       if (last.length == 0 || !last[0].equals(row[0]) || !last[1].equals(row[1])) {
         last = new Value[] {row[0], row[1]};
-        keepSpelling(write, row[0], row[1], rows.origin(), notes);
+        if (TraceRules.keyOf(row[1]).equals(ANY)) {
+          notes.problem(rows, "lot is *, but inputs belong to one lot; leave out what is not traced");
+        }
+        keepSpelling(write, row[0], row[1]);
       }
+      keepSpelling(write, row[2], row[4]);
     }
   }
 
@@ -109,12 +113,9 @@ record TraceChecks(@Nullable Check name, BiConsumer<Proposal, LoadNotes> action)
     }
   }
 
-  private static void keepSpelling(
-      Proposal write, Value part, Value lot, @Nullable Origin origin, LoadNotes notes) {
+  private static void keepSpelling(Proposal write, Value part, Value lot) {
     Value key = TraceRules.keyOf(lot);
-    if (key.equals(ANY)) {
-      notes.problem(origin, "lot is *, but inputs belong to one lot; leave out what is not traced");
-    } else if (!key.equals(lot)) {
+    if (!key.equals(lot)) {
       write.history.add(SPELLINGS, part, key, lot);
     }
   }

@@ -200,6 +200,12 @@ public final class TraceRules {
 
   /** Whether the rules have the tables of recalls and screening, and all that those need. */
   public static boolean areIn(Program program) {
+    return program.attachment(Tables.class, _ -> new Tables(findTables(program))).areThere;
+  }
+
+  private record Tables(boolean areThere) {}
+
+  private static boolean findTables(Program program) {
     return TABLES.stream()
             .allMatch(
                 table ->

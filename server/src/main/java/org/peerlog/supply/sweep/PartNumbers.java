@@ -29,6 +29,7 @@ final class PartNumbers {
       Set.of("source", "component", "status", "certified", "certificate_of", "evidence", "makes");
   private static final List<String> LED_BY_NUMBER = List.of("part", "bom", "raw", "certificate");
   private static final int SUPPLIER_IN_BOM = 2;
+  private static final List<Integer> INPUT_MAKER_AND_LOT = List.of(2, 3, 4);
 
   /** Their rules may take numbers from a member's own tables. */
   private static final List<String> CLAIM_A_NUMBER =
@@ -62,9 +63,30 @@ final class PartNumbers {
     return suppliersOf(peer, part).contains(supplier);
   }
 
+  static boolean namesALot(Value[] key) {
+    return key.length > 1 && !key[1].equals(Value.of("*"));
+  }
+
+  /** Whether one of the peer's lots was made with that lot, which is given by its key. */
+  static boolean hasUsed(Snapshot peer, Value part, Value maker, Value lot) {
+    if (!TraceRules.areIn(peer.program())) {
+      return false;
+    }
+    Page others = peer.read(indexes(peer, "lot_spelling").getFirst(), new Value[] {part, lot});
+    Stream<Value> spellings =
+        IntStream.range(0, others.rows()).mapToObj(row -> others.cells()[3 * row + 2]);
+    List<Index> byInput =
+        indexes(peer, "lot_input").stream()
+            .filter(index -> index.columns().subList(0, 3).equals(INPUT_MAKER_AND_LOT))
+            .toList();
+    return !byInput.isEmpty()
+        && Stream.concat(Stream.of(lot), spellings)
+            .anyMatch(each -> peer.read(byInput.getFirst(), new Value[] {part, maker, each}).rows() > 0);
+  }
+
   /** Whether it has a part, and a lot of it if a second value names one. */
   static boolean has(Snapshot peer, Value[] key) {
-    if (key.length == 1 || key[1].equals(Value.of("*"))) {
+    if (!namesALot(key)) {
       return has(peer, key[0]);
     }
     return Stream.of("lot_input", "lot_spelling")

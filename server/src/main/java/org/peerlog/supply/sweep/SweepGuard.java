@@ -1,5 +1,6 @@
 package org.peerlog.supply.sweep;
 
+import org.peerlog.datalog.value.Value;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.stream.IntStream;
@@ -20,7 +21,7 @@ import org.peerlog.supply.rules.TraceRules;
  *
  * <p>Invariant: a number that came from a bill is neither counted nor refused. It is one that an
  * audit's walk has reached, that another member's rule has asked about in this query, or that is
- * among the origin's {@link BilledParts}.
+ * among the origin's {@link BilledParts}. So is a lot that is among the origin's inputs.
  */
 public final class SweepGuard implements BindingMeter {
   private static final int BILLED_BYTES = 32;
@@ -98,7 +99,14 @@ public final class SweepGuard implements BindingMeter {
 
   @Override
   public boolean vouchesFor(Snapshot own, Peer maker, Goal goal, Row binding) {
-    return PartNumbers.isAskedByNumber(goal)
-        && billedParts.includes(own, binding.columns(0, 1), maker);
+    if (!PartNumbers.isAskedByNumber(goal)) {
+      return false;
+    }
+    if (TraceRules.lotColumn(goal.relation()) >= 0
+        && keyOf(goal, binding).values() instanceof Value[] key
+        && PartNumbers.namesALot(key)) {
+      return PartNumbers.hasUsed(own, key[0], maker.name(), key[1]);
+    }
+    return billedParts.includes(own, binding.columns(0, 1), maker);
   }
 }

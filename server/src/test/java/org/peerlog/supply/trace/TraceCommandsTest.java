@@ -1,5 +1,6 @@
 package org.peerlog.supply.trace;
 
+import org.peerlog.peer.disclosure.GuessBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,7 +46,7 @@ class TraceCommandsTest {
 
   @BeforeAll
   static void found(@TempDir Path root) throws Exception {
-    cluster = new InProcessCluster(root, List.of("acme", "mill", "elder", "nosy", "big", "wide"));
+    cluster = new InProcessCluster(root, List.of("acme", "mill", "elder", "nosy", "big", "wide", "shy", "bulk"));
   }
 
   @AfterAll
@@ -259,6 +260,22 @@ class TraceCommandsTest {
                 """);
     assertThat(sweep.outcome().toString()).contains("denied", "too many part numbers");
     cluster.run("nosy", "recalls").expect(0);
+  }
+
+  /** A supplier that exports by name makes the query start over with direct calls. */
+  @Test
+  void theLotsThatABuyerHasUsedAreNoGuessesEvenIfTheirMakerTracesNone() throws IOException {
+    PeerClient shy = cluster.owner("shy");
+    shy.installRules(
+        StandardRules.text().replace(".export source, component,", ".export source, component to bulk.\n.export"));
+    shy.write(new Changes().add("part", "CLIP").add("raw", "CLIP"));
+    var made = new Changes().add("part", "VAN").add("bom", "VAN", "CLIP", "shy", 1);
+    for (int i = 0; i < 2 * GuessBudgets.MISSES_A_DAY + 400; i++) {
+      made.add("lot_input", "VAN", "V-" + i, "ORE", "mill", (i % 2 == 0 ? "PIT-" : "pit-") + i);
+    }
+    cluster.owner("bulk").installRules(StandardRules.text());
+    cluster.owner("bulk").write(made);
+    cluster.run("bulk", "recalls").expect(0);
   }
 
   @Test

@@ -280,7 +280,7 @@ final class CallRouter implements Router {
   private void vouch(Batch batch, PeerContext origin, Peer callee, CallHeader header, Row binding) {
     if (wireVersions.applyAsInt(route.nodeOf(callee)) >= Batch.FIRST_WITH_VOUCHED
         && charges.vouchesFor(origin, callee, header.goal(), binding)) {
-      batch.vouched(origin.id(), callee.id(), binding.columns(0, 1));
+      batch.vouched(origin.id(), callee.id(), meter.keyOf(header.goal(), binding));
     }
   }
 
