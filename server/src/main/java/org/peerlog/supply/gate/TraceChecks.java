@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
-import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.StagedRow;
 import org.peerlog.supply.feed.Identifiers;
@@ -91,7 +90,8 @@ record TraceChecks(@Nullable Check name, BiConsumer<Proposal, LoadNotes> action)
       if (last.length == 0 || !last[0].equals(row[0]) || !last[1].equals(row[1])) {
         last = new Value[] {row[0], row[1]};
         if (TraceRules.keyOf(row[1]).equals(ANY)) {
-          notes.problem(rows, "lot is *, but inputs belong to one lot; leave out what is not traced");
+          notes.problem(
+              rows, "lot is *, but inputs belong to one lot; leave out what is not traced");
         }
         keepSpelling(write, row[0], row[1]);
       }

@@ -22,6 +22,7 @@ import org.peerlog.datalog.store.Page;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.rules.StandardRelease;
+import org.peerlog.supply.rules.TraceRules;
 
 /** The part numbers that a peer answers for. */
 final class PartNumbers {
@@ -81,7 +82,8 @@ final class PartNumbers {
             .toList();
     return !byInput.isEmpty()
         && Stream.concat(Stream.of(lot), spellings)
-            .anyMatch(each -> peer.read(byInput.getFirst(), new Value[] {part, maker, each}).rows() > 0);
+            .anyMatch(
+                each -> peer.read(byInput.getFirst(), new Value[] {part, maker, each}).rows() > 0);
   }
 
   /** Whether it has a part, and a lot of it if a second value names one. */

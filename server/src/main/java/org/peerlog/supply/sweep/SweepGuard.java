@@ -1,6 +1,5 @@
 package org.peerlog.supply.sweep;
 
-import org.peerlog.datalog.value.Value;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.stream.IntStream;
@@ -12,6 +11,7 @@ import org.peerlog.datalog.plan.Adornment;
 import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.supply.rules.TraceRules;
 

@@ -1,6 +1,5 @@
 package org.peerlog.supply.trace;
 
-import org.peerlog.peer.disclosure.GuessBudgets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
+import org.peerlog.peer.disclosure.GuessBudgets;
 
 /**
  * Acme's DOOR has a BAR of the mill's. Its serial number sn-1 has the heat h-7, and SN-2 has H-8.
@@ -46,7 +46,9 @@ class TraceCommandsTest {
 
   @BeforeAll
   static void found(@TempDir Path root) throws Exception {
-    cluster = new InProcessCluster(root, List.of("acme", "mill", "elder", "nosy", "big", "wide", "shy", "bulk"));
+    cluster =
+        new InProcessCluster(
+            root, List.of("acme", "mill", "elder", "nosy", "big", "wide", "shy", "bulk"));
   }
 
   @AfterAll
@@ -267,7 +269,8 @@ class TraceCommandsTest {
   void theLotsThatABuyerHasUsedAreNoGuessesEvenIfTheirMakerTracesNone() throws IOException {
     PeerClient shy = cluster.owner("shy");
     shy.installRules(
-        StandardRules.text().replace(".export source, component,", ".export source, component to bulk.\n.export"));
+        StandardRules.text()
+            .replace(".export source, component,", ".export source, component to bulk.\n.export"));
     shy.write(new Changes().add("part", "CLIP").add("raw", "CLIP"));
     var made = new Changes().add("part", "VAN").add("bom", "VAN", "CLIP", "shy", 1);
     for (int i = 0; i < 2 * GuessBudgets.MISSES_A_DAY + 400; i++) {
