@@ -56,6 +56,10 @@ class Peer:
         """One row for each finding in any product, accepted or not."""
         return self.form("portfolio", **options)
 
+    def products(self, **options: Unpack[AskOptions]) -> Answer:
+        """One row for each product, with its own result. A silent member holds up only those that need it."""
+        return self.form("products", **options)
+
     def recalls(self, part: str | None = None, lot: str | None = None, **options: Unpack[AskOptions]) -> Answer:
         """One row for each lot, customer and finding: in all that was shipped or made, or in one lot of a part."""
         given = {name: value for name, value in (("part", part), ("lot", lot)) if value is not None}

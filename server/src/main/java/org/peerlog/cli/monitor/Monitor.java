@@ -45,6 +45,7 @@ public final class Monitor {
   private @Nullable Verdict verdict;
   private @Nullable Failure failure;
   private String record = "";
+  private List<HeldUpProduct> heldUp = List.of();
 
   private Monitor(PeerClient peer, int withinDays, Duration deadline, StateFolder folder) {
     this.peer = peer;
@@ -67,6 +68,7 @@ public final class Monitor {
   private int run(Delivery delivery) throws IOException, InterruptedException {
     try {
       audit();
+      findHeldUp();
     } catch (IOException | Failure e) {
       failure = Failure.of(e);
       if (folder.nextNumber() == 1 && failure.exitCode() == Exit.BAD_INPUT) {
@@ -154,6 +156,17 @@ public final class Monitor {
     return its;
   }
 
+  /** Only an incomplete portfolio leaves open which products have their whole result. */
+  private void findHeldUp() throws IOException, InterruptedException {
+    if (verdict instanceof Verdict reached && !reached.isComplete()) {
+      try {
+        heldUp = HeldUpProduct.in(ask(Query.ofForm("products").repeating(reached)));
+      } catch (RefusedException _) {
+        // An earlier release lacks that form. The digest still names who is out of reach.
+      }
+    }
+  }
+
   /** Whether the part passes in the audit of the first product that had it. */
   private boolean passes(PortfolioRow row, Verdict reached)
       throws IOException, InterruptedException {
@@ -209,6 +222,7 @@ public final class Monitor {
             .toList(),
         comparison.hidden(),
         after.outOfReach(),
+        heldUp,
         folder.reported().outOfReach().stream()
             .map(Absence::peer)
             .filter(each -> !absent.contains(each))

@@ -1,7 +1,5 @@
 package org.peerlog.supply.form;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -174,21 +172,6 @@ record EvidenceQuery(
         rules + rule, body, part, maker, null, "", "form_root", covered, withinDays);
   }
 
-  /** The same query, with only some of its many roots. */
-  EvidenceQuery within(ProductRange range) {
-    String some = "form_some_" + roots;
-    return new EvidenceQuery(
-        rules + "%s(P, M, Kind) :- %s(P, M, Kind)%s.\n".formatted(some, roots, range.testsOf("P")),
-        QueryText.prefixed("form_some_", requireNonNull(roots)::equals, body),
-        part,
-        maker,
-        root,
-        rootTerm,
-        some,
-        covered,
-        withinDays);
-  }
-
   /** Whether each part's bill is fetched and checked. */
   boolean followsBills() {
     return root != null || roots != null;
@@ -199,6 +182,13 @@ record EvidenceQuery(
    * @param isRecall whether the form is where-used
    */
   String text(int waiverColumns, boolean isRecall) {
+    return text(waiverColumns, isRecall, "");
+  }
+
+  /**
+   * @param moreRules see {@link #walk}
+   */
+  String text(int waiverColumns, boolean isRecall, String moreRules) {
     boolean climbsBills = roots != null || isRecall;
     String rows =
         ACCEPTED_RULE
@@ -206,7 +196,8 @@ record EvidenceQuery(
             + (followsBills() ? LINE_RULES : "")
             + (withinDays == null ? "" : STANDARD_RULES + LATER_RULES)
             + (withinDays == null || !followsBills() ? "" : LATER_LINE_RULES)
-            + (climbsBills ? ADDED_SOURCE_RULES : "");
+            + (climbsBills ? ADDED_SOURCE_RULES : "")
+            + moreRules;
     String usual = climbsBills ? "form__recall" : "form__dossier";
     String dossier = withinDays == null ? usual : "form__outlook";
     return rules
