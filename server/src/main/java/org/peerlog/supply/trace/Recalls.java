@@ -55,11 +55,6 @@ public final class Recalls extends Trace {
       form_start(P, L, "", 0) :- catalogue(P, product), own_lot(P, L).
       form_start(P, "*", "", 0) :- catalogue(P, product), not shipped(P, _, _).
       """;
-  private static final String ONE_START =
-      """
-      form_start(%1$s, %2$s, "", 0).
-      form_start(%1$s, L, Customer, 1) :- shipped(%1$s, L, Customer), upper(trim(L)) = %3$s.
-      """;
 
   private record Subject(Value issuer, Value part, Value maker) {}
 
@@ -82,7 +77,10 @@ public final class Recalls extends Trace {
 
   public static String query(Value part, Value lot) {
     String start =
-        ONE_START.formatted(constant(part), constant(lot), constant(TraceRules.keyOf(lot)));
+        """
+      form_start(%1$s, %2$s, "", 0).
+      form_start(%1$s, L, Customer, 1) :- shipped(%1$s, L, Customer), upper(trim(L)) = %3$s.
+      """.formatted(constant(part), constant(lot), constant(TraceRules.keyOf(lot)));
     return WALK + START_RULES + start + GOAL;
   }
 

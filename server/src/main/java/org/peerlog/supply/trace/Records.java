@@ -1,5 +1,7 @@
 package org.peerlog.supply.trace;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +61,8 @@ final class Records {
   /** By node: the loose rows that were announced, less those that have come. */
   private final Ints awaited;
 
-  /** By node: the ordinal of the gap that its basis shows, plus one. */
-  private final Ints gaps;
+  /** The nodes whose bases show each gap. */
+  private final Map<Gap, BitSet> gaps = new EnumMap<>(Gap.class);
 
   private final ByteWriter scratch = new ByteWriter(64);
   private final ByteWriter unpacked = new ByteWriter(128);
@@ -77,7 +79,6 @@ final class Records {
     this.widths = new int[] {3, 6, width};
     this.statements = statements;
     awaited = new Ints(memory);
-    gaps = new Ints(memory);
   }
 
   /**
@@ -108,7 +109,7 @@ final class Records {
           basis.equals(OUTDATED)
               ? Gap.OUTDATED
               : basis.equals(NOT_UPGRADED) ? Gap.NOT_UPGRADED : Gap.NO_BILL;
-      gaps.set(node, gap.ordinal() + 1);
+      gaps.computeIfAbsent(gap, _ -> new BitSet()).set(node);
     }
   }
 
@@ -168,8 +169,10 @@ final class Records {
     if (!isWhole(node)) {
       return Gap.UNREAD;
     }
-    if (gaps.get(node) > 0) {
-      return Gap.values()[gaps.get(node) - 1];
+    for (Map.Entry<Gap, BitSet> shown : gaps.entrySet()) {
+      if (shown.getValue().get(node)) {
+        return shown.getKey();
+      }
     }
     if (onBillAlone.get(node) && !withLines.get(node)) {
       return Gap.NO_BILL;

@@ -90,6 +90,7 @@ public abstract sealed class Trace permits Recalls, Screen {
   }
 
   /** One of the form's rows, and a start that it is about. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Line(Value[] values, int start) {}
 
   /**
