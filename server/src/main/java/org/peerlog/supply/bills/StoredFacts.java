@@ -71,24 +71,32 @@ public final class StoredFacts {
         || (!snapshot.hasFacts(indexes.getFirst()) && rows(relation).findAny().isEmpty());
   }
 
-  /** Gives each name in a column that passes a test of prefixes, or that has a group before it. */
+  /**
+   * Gives at least the names in a column that pass a test of prefixes, or have a group before them.
+   */
   void search(String relation, int column, NearPrefixes near, Consumer<String> action) {
     Runnable pause = () -> Fuel.spend(20, 0);
-    Consumer<Value> test =
-        value -> {
-          String name = value.toString();
-          if (name.indexOf(Revisions.END_OF_GROUP) >= 0 || near.mayBegin(name)) {
-            action.accept(name);
-          }
-        };
     for (Index index : indexesOf(relation)) {
       if (index.columns().getFirst() == column) {
-        boolean mustScan = snapshot.mayHaveInLead(index, Revisions.END_OF_GROUP, pause);
-        PrefixSearch.forEach(snapshot, index, mustScan ? _ -> true : near::mayBegin, pause, test);
+        PrefixSearch.forEach(
+            snapshot, index, near::mayBegin, pause, give(action, /* hasGroup= */ false));
+        if (snapshot.mayHaveInLead(index, Revisions.END_OF_GROUP, pause)) {
+          PrefixSearch.forEach(
+              snapshot, index, _ -> true, pause, give(action, /* hasGroup= */ true));
+        }
         return;
       }
     }
-    grouped(relation, column).keySet().forEach(name -> test.accept(Value.of(name)));
+    grouped(relation, column).keySet().forEach(action);
+  }
+
+  private static Consumer<Value> give(Consumer<String> action, boolean hasGroup) {
+    return value -> {
+      String name = value.toString();
+      if ((name.indexOf(Revisions.END_OF_GROUP) >= 0) == hasGroup) {
+        action.accept(name);
+      }
+    };
   }
 
   /** The rows that start with these values. A relation that is not stored has none. */
