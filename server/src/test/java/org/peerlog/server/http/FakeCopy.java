@@ -54,6 +54,7 @@ final class FakeCopy implements Copy, Snapshot {
   /** Runs in each watched read. */
   volatile Runnable onWatchedRead = () -> {};
 
+  volatile Runnable onHold = () -> {};
   volatile Runnable onBackup = () -> {};
 
   private final Peer peer;
@@ -114,6 +115,7 @@ final class FakeCopy implements Copy, Snapshot {
   @Override
   public WriteHold holdWrites(Set<String> relations) {
     holds.add(Set.copyOf(relations));
+    onHold.run();
     return new WriteHold() {
       @Override
       public CompletableFuture<Long> write(Write write) {

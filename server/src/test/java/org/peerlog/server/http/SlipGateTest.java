@@ -208,6 +208,33 @@ class SlipGateTest {
     }
   }
 
+  /** The second attempt takes over the first one's checks of the bills, and must not trust them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          bom,DOOR,BOLT,smelt,4 | bom,DOOR,BOLT,smelt,6 | quantities
+          part,Lock bom,Lock,PIN,smelt,1 | part,LOCK product,LOCK | assemblies
+          """)
+  void aWriteBetweenTwoAttemptsIsSeenThoughAnotherMadeTheFirstStale(
+      String change, String between, String needs) throws Exception {
+    var revocation =
+        new FutureTask<>(() -> acme.post("", FactChange.of("revoked,HINGE,AS9100,@-1")));
+    var unseen = new FutureTask<>(() -> acme.post("", FactChange.of(between)));
+    acme.onStep =
+        () -> {
+          if (acme.api.copy.writes.size() == 1) {
+            revocation.run();
+          }
+        };
+    acme.api.copy.onHold = unseen;
+
+    assertThat(needs(acme.post("", FactChange.of(change)))).isEqualTo(needs);
+    assertThat(acme.api.copy.holds.getFirst()).containsExactly("revoked");
+    assertThat(List.of(needs(revocation.get()), needs(unseen.get()))).containsOnly("");
+  }
+
   private Callable<TestApi.Reply> anyWayIn(String change, Random random) {
     if (change.contains(":-")) {
       return () -> acme.api.asOwner("PUT /rules?widen=true", RULES + change);
