@@ -2,8 +2,6 @@ package org.peerlog.datalog.engine.wire;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import org.peerlog.datalog.engine.api.Load;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -79,11 +77,11 @@ public final class Codec {
     switch (message) {
       case Message.Work work -> {
         out.putByte(WORK).putLong(work.id()).putBytes(work.terms());
-        put(work.criticalPath(), out).putVarint(work.millisLeft()).putBytes(work.batch());
+        Fields.put(work.criticalPath(), out).putVarint(work.millisLeft()).putBytes(work.batch());
       }
       case Message.TableCalls visit -> {
         out.putByte(TABLE_CALLS).putLong(visit.id()).putBytes(visit.terms());
-        put(visit.criticalPath(), out)
+        Fields.put(visit.criticalPath(), out)
             .putVarint(visit.millisLeft())
             .putByte(visit.isWide() ? 1 : 0);
         out.putBytes(visit.shape()).putLong(visit.inbox()).putLong(visit.tag());
@@ -104,7 +102,7 @@ public final class Codec {
               .putVarint(release.throughReport());
       case Message.Bundle bundle -> {
         out.putByte(BUNDLE).putBytes(bundle.terms());
-        put(bundle.criticalPath(), out)
+        Fields.put(bundle.criticalPath(), out)
             .putVarint(bundle.millisLeft())
             .putByte(bundle.isWide() ? 1 : 0);
         encodeSealedBatches(bundle.sealedBatches());
@@ -161,7 +159,7 @@ public final class Codec {
               attempt,
               in.getLong(),
               in.getBytes(),
-              criticalPath(in),
+              Fields.criticalPath(in),
               in.getInt(),
               in.getBytes());
       case TABLE_CALLS ->
@@ -170,7 +168,7 @@ public final class Codec {
               attempt,
               in.getLong(),
               in.getBytes(),
-              criticalPath(in),
+              Fields.criticalPath(in),
               in.getInt(),
               in.getInt(1) == 1,
               in.getBytes(),
@@ -187,7 +185,7 @@ public final class Codec {
               query,
               attempt,
               in.getBytes(),
-              criticalPath(in),
+              Fields.criticalPath(in),
               in.getInt(),
               in.getInt(1) == 1,
               sealedBatches(in),
@@ -204,7 +202,8 @@ public final class Codec {
       case FINISH -> new Message.Finish(query, attempt);
       case FINISH_ATTEMPT -> new Message.Finish(query, attempt, /* mayRetry= */ true);
       case HOLD ->
-          new Message.Hold(query, in.getInt(), in.getName(), in.getInt(), list(in, in::getInt));
+          new Message.Hold(
+              query, in.getInt(), in.getName(), in.getInt(), Fields.list(in, in::getInt));
       case RECALL -> new Message.Recall(query, in.getInt());
       case RECALLED ->
           new Message.Recalled(
@@ -215,7 +214,7 @@ public final class Codec {
               in.getVarint(),
               in.getVarint());
       case POLL -> new Message.Poll(query, attempt, in.getInt());
-      case NOT_SERVING -> new Message.NotServing(query, attempt, list(in, in::getInt));
+      case NOT_SERVING -> new Message.NotServing(query, attempt, Fields.list(in, in::getInt));
       case LINK_POLL -> new Message.LinkPoll(query, attempt);
       case LINK_WORKS -> new Message.LinkWorks(query, attempt);
       case SERVING -> new Message.Serving(query, attempt);
@@ -225,7 +224,7 @@ public final class Codec {
 
   private void encodeReport(Message.Report report, boolean mayCompress) {
     out.putByte(REPORT).putLong(report.site()).putVarint(report.sequence());
-    put(report.criticalPath(), out);
+    Fields.put(report.criticalPath(), out);
     out.putVarint(report.consumed().length);
     for (long id : report.consumed()) {
       out.putLong(id);
@@ -267,7 +266,7 @@ public final class Codec {
   /** A message for several peers is listed once for each of them, in a row. */
   private static List<Message.Produced> produced(ByteReader in, long site) {
     List<Message.Produced> entries =
-        list(
+        Fields.list(
             in,
             () ->
                 new Message.Produced(
@@ -306,7 +305,7 @@ public final class Codec {
 
   private static Message.PathNotes pathNotes(ByteReader in) {
     return new Message.PathNotes(
-        letters(in), letters(in), PeerCodec.checkedVersions(in), list(in, in::getInt));
+        letters(in), letters(in), PeerCodec.checkedVersions(in), Fields.list(in, in::getInt));
   }
 
   private void encodeLetters(List<Message.Letter> letters) {
@@ -315,7 +314,7 @@ public final class Codec {
   }
 
   private static List<Message.Letter> letters(ByteReader in) {
-    return list(in, () -> new Message.Letter(in.getInt(MAX_NODE), in.getBytes()));
+    return Fields.list(in, () -> new Message.Letter(in.getInt(MAX_NODE), in.getBytes()));
   }
 
   private void encodeSealedBatches(List<Message.SealedBatch> sealedBatches) {
@@ -328,7 +327,7 @@ public final class Codec {
   private static Message.Report decodeReport(long query, long attempt, ByteReader in) {
     long site = in.getLong();
     int sequence = in.getInt();
-    CriticalPath criticalPath = criticalPath(in);
+    CriticalPath criticalPath = Fields.criticalPath(in);
     var consumed = new long[in.getCount()];
     for (int i = 0; i < consumed.length; i++) {
       consumed[i] = in.getLong();
@@ -368,7 +367,8 @@ public final class Codec {
 
   private static List<Message.Visited> visited(ByteReader in) {
     List<Message.Visited> views =
-        list(in, () -> new Message.Visited(in.getLong(), in.getLong(), in.getRow(new Row())));
+        Fields.list(
+            in, () -> new Message.Visited(in.getLong(), in.getLong(), in.getRow(new Row())));
     if (views.size() != 1) {
       return views.isEmpty() ? views : views.stream().map(Message.Visited::copy).toList();
     }
@@ -383,29 +383,7 @@ public final class Codec {
   }
 
   private static List<Message.SealedBatch> sealedBatches(ByteReader in) {
-    return list(
+    return Fields.list(
         in, () -> new Message.SealedBatch(in.getInt(MAX_NODE), in.getLong(), in.getBytes()));
-  }
-
-  static <T> List<T> list(ByteReader in, Supplier<T> item) {
-    int count = in.getCount();
-    if (count == 0) {
-      return List.of();
-    }
-    List<T> items = new ArrayList<>(count);
-    for (int left = count; left > 0; left--) {
-      items.add(item.get());
-    }
-    return items;
-  }
-
-  static ByteWriter put(CriticalPath path, ByteWriter out) {
-    return out.putVarint(path.hops())
-        .putVarint(Math.min(Integer.MAX_VALUE, path.load().queuedMillis()))
-        .putVarint(Math.min(Integer.MAX_VALUE, path.load().workedMillis()));
-  }
-
-  static CriticalPath criticalPath(ByteReader in) {
-    return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), new Load(in.getInt(), in.getInt()));
   }
 }

@@ -49,7 +49,7 @@ final class PeerCodec {
   }
 
   static List<Message.PeerWork> peerWork(ByteReader in) {
-    return Codec.list(in, () -> workOfOnePeer(in));
+    return Fields.list(in, () -> workOfOnePeer(in));
   }
 
   private static Message.PeerWork workOfOnePeer(ByteReader in) {
@@ -87,7 +87,7 @@ final class PeerCodec {
   }
 
   static List<Message.Failure> failures(ByteReader in) {
-    return Codec.list(
+    return Fields.list(
         in,
         () ->
             new Message.Failure(
@@ -102,7 +102,7 @@ final class PeerCodec {
   }
 
   static List<Message.Version> versions(ByteReader in) {
-    return Codec.list(in, () -> new Message.Version(in.getInt(), in.getVarint()));
+    return Fields.list(in, () -> new Message.Version(in.getInt(), in.getVarint()));
   }
 
   static void encodeCheckedVersions(List<Message.CheckedVersion> versions, ByteWriter out) {
@@ -113,7 +113,7 @@ final class PeerCodec {
   }
 
   static List<Message.CheckedVersion> checkedVersions(ByteReader in) {
-    return Codec.list(
+    return Fields.list(
         in, () -> new Message.CheckedVersion(in.getInt(), in.getVarint(), in.getVarint()));
   }
 }

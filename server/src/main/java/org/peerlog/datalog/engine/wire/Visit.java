@@ -47,7 +47,7 @@ public record Visit(
 
   void writeTo(ByteWriter out) {
     out.putVarint(id).putVarint(isLong ? IS_LONG : 0).putBytes(terms);
-    Codec.put(criticalPath, out).putVarint(millisLeft).putBytes(shape);
+    Fields.put(criticalPath, out).putVarint(millisLeft).putBytes(shape);
     PeerCodec.encodeVersions(versions, out);
     out.putBytes(calls).putVarint(checks.size());
     for (Check check : checks) {
@@ -64,13 +64,13 @@ public record Visit(
         attempt,
         id,
         in.getBytes(),
-        Codec.criticalPath(in),
+        Fields.criticalPath(in),
         in.getInt(),
         (flags & IS_LONG) != 0,
         in.getBytes(),
         PeerCodec.versions(in),
         in.getBytes(),
-        Codec.list(in, () -> new Check(in.getInt(), SubgoalId.readFrom(in))),
+        Fields.list(in, () -> new Check(in.getInt(), SubgoalId.readFrom(in))),
         EndedQueries.read(in));
   }
 }

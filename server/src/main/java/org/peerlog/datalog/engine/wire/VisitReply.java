@@ -60,7 +60,7 @@ public record VisitReply(
   void writeTo(ByteWriter out, Row packed) {
     boolean hasPaths = !paths.equals(Paths.NONE);
     out.putVarint(visit).putVarint(hasPaths ? HAS_PATHS : 0);
-    Codec.put(criticalPath, out).putVarint(credit - 1);
+    Fields.put(criticalPath, out).putVarint(credit - 1);
     PeerCodec.encodePeerWork(peers, out);
     PeerCodec.encodeFailures(failures, out);
     out.putVarint(messages).putRow(packed);
@@ -79,7 +79,7 @@ public record VisitReply(
   static VisitReply readFrom(long query, long attempt, ByteReader in) {
     int visit = in.getInt();
     int flags = in.getInt(HAS_PATHS);
-    CriticalPath criticalPath = Codec.criticalPath(in);
+    CriticalPath criticalPath = Fields.criticalPath(in);
     int credit = 1 + in.getInt(Integer.MAX_VALUE - 1);
     List<Message.PeerWork> peers = PeerCodec.peerWork(in);
     List<Message.Failure> failures = PeerCodec.failures(in);
@@ -96,9 +96,9 @@ public record VisitReply(
 
   private static Paths readPaths(ByteReader in) {
     return new Paths(
-        Codec.list(in, in::getBytes),
+        Fields.list(in, in::getBytes),
         in.getLong(),
-        Codec.list(
+        Fields.list(
             in,
             () -> new Checked(new Visit.Check(in.getInt(), SubgoalId.readFrom(in)), in.getBytes())),
         PeerCodec.checkedVersions(in),
