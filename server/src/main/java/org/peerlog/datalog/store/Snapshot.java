@@ -89,11 +89,34 @@ public interface Snapshot {
   }
 
   /**
+   * Either of those, for judging a write. It is no sign of what queries will read, so it calls for
+   * no file that the write may spoil.
+   */
+  default Page readForWrite(Index index, Value[] key, boolean isDistinct) {
+    return isDistinct ? readDistinct(index, key) : read(index, key);
+  }
+
+  /**
    * True only if the index's relation has no facts. It may be false although it has none. Most
    * peers leave several of their declared relations empty, and then no rule need look there.
    */
   default boolean isEmpty(Index index) {
     return false;
+  }
+
+  /** True only if the index's relation has facts. It may be false although it has some. */
+  default boolean hasFacts(Index index) {
+    return false;
+  }
+
+  /**
+   * False only if no leading value of the index has that character. The first call after a start
+   * may read them all.
+   *
+   * @param pause is run now and then meanwhile, and may throw
+   */
+  default boolean mayHaveInLead(Index index, char mark, Runnable pause) {
+    return true;
   }
 
   /**

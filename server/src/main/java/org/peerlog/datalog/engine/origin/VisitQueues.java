@@ -18,9 +18,9 @@ import org.peerlog.datalog.engine.wire.Visit;
  * Holds what one attempt's walk has for each node, and decides when that leaves. See
  * journal/visits-at-the-origin.md.
  *
- * <p>An audit goes in {@link Round}s. A <i>long</i> walk, which is large and has minutes left, has
- * none: a node's calls leave once they are many or old, and no visit to it is out. So work waits at
- * origins, and a slow supplier gets fewer and larger frames.
+ * <p>A usual walk goes in {@link Round}s. A <i>long</i> walk, which is large and has minutes left,
+ * has none: a node's calls leave once they are many or old, and no visit to it is out. So work
+ * waits at origins, and a slow supplier gets fewer and larger frames.
  *
  * <p>Invariant: a call that has been added is in a queue, or in a visit that is out, or has been
  * given to the {@link Sender} for the tables, until the reply to its visit comes.
@@ -32,7 +32,9 @@ final class VisitQueues {
   /** And over this, the calls that make a walk large, usually 4,096. */
   private static final int LARGE_WALK_DIVISOR = 256;
 
-  /** An audit's full visits follow one another, so that the node and the origin work together. */
+  /**
+   * A usual walk's full visits follow one another, so that the node and the origin work together.
+   */
   private static final int MOST_OUT = 8;
 
   /** Whatever a node's credit is. */
@@ -176,13 +178,43 @@ final class VisitQueues {
 
   /** The reply to a visit that is out has been taken whole. Until then its peers owe an answer. */
   void replied(int id, int credit, long now) {
+    Lane lane = close(id);
+    lane.credit = Math.clamp(credit, 1, MOST_CALLS);
+    review(lane, now);
+  }
+
+  /**
+   * Sends an empty visit after any that are out to that node. It keeps nothing of a visit that it
+   * has answered, so it can't tell that a reply was lost. But it answers in order.
+   */
+  void probe(int node, long now) {
+    if (lanes.get(node) instanceof Lane lane && lane.visitsOut > 0) {
+      sender.visit(node, nextId++, new SentCalls(subgoals, 0), List.of(), lane.path, isLong(now));
+    }
+  }
+
+  /** That node has answered a visit with no calls. Returns the earlier ones that are still out. */
+  List<SentCalls> takeOvertaken(int node, int id, long now) {
+    if (!(lanes.get(node) instanceof Lane lane && lane.visitsOut > 0)) {
+      return List.of();
+    }
+    List<SentCalls> overtaken = new ArrayList<>(0);
+    for (int earlier : out.keySet().toIntArray()) {
+      if (earlier < id && callsOf(node, earlier) instanceof SentCalls calls) {
+        overtaken.add(calls);
+        review(close(earlier), now);
+      }
+    }
+    return overtaken;
+  }
+
+  private Lane close(int id) {
     Out visit = out.remove(id);
     callsOut -= visit.calls.size();
     outBytes -= visit.calls.memoryBytes();
     Lane lane = lanes.get(visit.node);
     lane.visitsOut--;
-    lane.credit = Math.clamp(credit, 1, MOST_CALLS);
-    review(lane, now);
+    return lane;
   }
 
   /** For each reply and each report. A node that takes no visits answers only with the latter. */

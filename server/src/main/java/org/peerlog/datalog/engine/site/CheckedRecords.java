@@ -18,8 +18,8 @@ import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Finds the records that go in the reply to a check: the link's own, and those of the
- * sub-assemblies that its peer makes, as far as they fit. They are logged as taken, since this node
+ * Finds the records that go in the reply to a check: the link's own, and those of the subgoals of
+ * the same peer that it leads to, as far as they fit. They are logged as taken, since this node
  * never learns whether the origin had the ticket.
  */
 final class CheckedRecords implements SitePaths.RecordSource {

@@ -1,6 +1,11 @@
 package org.peerlog.peer.store.load;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.SortedSet;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.peer.store.rocks.facts.SortKeys;
@@ -13,6 +18,7 @@ import org.peerlog.peer.store.rocks.facts.SortKeys;
  */
 final class RelationDifference {
   private static final int ROWS_BETWEEN_REPORTS = 1 << 16;
+  private static final int ROWS_ALWAYS_COUNTED = 1000;
 
   final Snapshot before;
   final Run added;
@@ -21,17 +27,75 @@ final class RelationDifference {
   /** Of the removed rows, those that no section named. */
   long dropped;
 
-  /** The stored rows that were read; all of them, if a section replaces any. */
+  /** How many rows were stored, if a section replaces any; at least, unless the count is whole. */
   long stored;
+
+  final boolean isCountWhole;
 
   RelationDifference(
       StagedRelation staged, Snapshot before, SortSpace space, LongConsumer onProgress) {
     this.before = before;
     added = space.newRun();
     removed = space.newRun();
-    merge(staged, new StoredKeys(before, staged.shape.relation(), space::pause), onProgress);
+    Supplier<SortedKeys> old = () -> new StoredKeys(before, staged.shape.relation(), space::pause);
+    if (staged.replacedLeads() instanceof SortedSet<byte[]> leads) {
+      var replaced = new RowSorter(space);
+      var rows = new RowCursor(old.get(), staged.width());
+      for (byte[] lead : leads) {
+        while (rows.nextWith(lead)) {
+          if (staged.replaces(SortKeys.of(rows.row(), 0))) {
+            replaced.add(rows.row(), null);
+          }
+        }
+      }
+      lookUp(staged, replaced.keys(), old.get(), onProgress);
+      isCountWhole = staged.replacesAny() && countStored(old.get());
+    } else {
+      merge(staged, old.get(), onProgress);
+      isCountWhole = true;
+    }
     added.finish();
     removed.finish();
+  }
+
+  /** Far enough to tell that the dropped rows are under a tenth. Returns whether that is all. */
+  private boolean countStored(SortedKeys old) {
+    for (; stored < ROWS_ALWAYS_COUNTED + 10 * dropped && old.peek() != null; old.advance()) {
+      stored++;
+    }
+    return old.peek() == null;
+  }
+
+  /** Only the rows that it names or replaces can change. */
+  private void lookUp(
+      StagedRelation staged, SortedKeys replaced, SortedKeys old, LongConsumer onProgress) {
+    SortedKeys wanted = staged.wanted.keys();
+    SortedKeys named = staged.unwanted.keys();
+    SortedKeys unwanted = MergedKeys.of(List.of(staged.unwanted.keys(), replaced));
+    for (long compared = 0; ; ) {
+      byte[] next = wanted.peek();
+      byte[] gone = unwanted.peek();
+      int order = order(next, gone);
+      if (gone != null && order >= 0) {
+        if (order > 0 && old.skipTo(gone)) {
+          removed.add(requireNonNull(old.peek()));
+          dropped += named.skipTo(gone) ? 0 : 1;
+        }
+        unwanted.skipRow(gone);
+      } else if (next == null) {
+        return;
+      } else {
+        if (old.skipTo(next)) {
+          old.advance();
+        } else {
+          added.add(next);
+        }
+        wanted.skipRow(next);
+        if (++compared % ROWS_BETWEEN_REPORTS == 0) {
+          onProgress.accept(compared);
+        }
+      }
+    }
   }
 
   private void merge(StagedRelation staged, SortedKeys old, LongConsumer onProgress) {
@@ -39,13 +103,6 @@ final class RelationDifference {
     SortedKeys unwanted = staged.unwanted.keys();
     for (long compared = 0; ; ) {
       byte[] next = wanted.peek();
-      if (!staged.replacesAny()) { // Only the rows that it names can change.
-        byte[] named = order(next, unwanted.peek()) <= 0 ? next : unwanted.peek();
-        if (named == null) {
-          return;
-        }
-        var _ = old.skipTo(named);
-      }
       byte[] held = old.peek();
       int order = order(held, next);
       if (held != null && order < 0) {

@@ -17,7 +17,7 @@ public final class ReadResources implements AutoCloseable {
   public static final long SMALL_BUILD_BYTES = 32 << 20;
 
   /** Loads often come in a row, and each would spoil a file that was built after the last. */
-  private static final Duration LULL = Duration.ofSeconds(10);
+  static final Duration LULL = Duration.ofSeconds(10);
 
   private final StoreSettings settings;
   private final IntSupplier openCopies;
