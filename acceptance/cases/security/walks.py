@@ -7,7 +7,23 @@ import hashlib
 import random
 from dataclasses import dataclass
 
-from member import NOTE_BYTES, REPORT, TABLE_CALLS, VISIT, VISIT_REPLY, Attempt, Message, Reader, blob, goal, load_note, long, row, skip_peer_work, varint
+from member import (
+    NOTE_BYTES,
+    REPORT,
+    TABLE_CALLS,
+    VISIT,
+    VISIT_REPLY,
+    Attempt,
+    Message,
+    Reader,
+    blob,
+    goal,
+    load_note,
+    long,
+    row,
+    skip_peer_work,
+    varint,
+)
 
 CALL, OFFER, CALLED, ANSWERED, KEPT, REFUSED = (1 << bit for bit in range(6))
 
