@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
@@ -40,6 +41,9 @@ final class Simulation {
   private static final long TIME_TO_LEARN = 5 * SECOND;
   private static final long TIME_TO_MAP_AGAIN = 30 * SECOND;
   private static final long TIME_FOR_WALKS_TO_END = 120 * SECOND;
+
+  /** For so long, the word that a walk is over waits for the next visit to a node. */
+  private static final long TIME_FOR_ENDS_TO_LEAVE = 10 * SECOND;
 
   private final Dice dice;
   private final Scheduler scheduler;
@@ -95,6 +99,7 @@ final class Simulation {
       network.nodes.add(
           new SimulatedNode(id, scheduler, network, consortium, tuning, dice.split()));
     }
+    mixReleases(new Dice(seed + (1L << 43)));
     nemesis = new Nemesis(scheduler, network, consortium.directory, learnsPaths, dice.split());
     pathFaults = new PathFaults(scheduler, network, consortium, nemesis, extras.split());
     wiretap.pathListener = pathFaults;
@@ -144,7 +149,7 @@ final class Simulation {
   }
 
   /**
-   * Round trips take over 10 ms, so calls go directly and rounds keep another pace. Even seeds
+   * Round trips take over 10 ms, so batches go directly and rounds keep another pace. Even seeds
    * learn paths, and odd ones ask pulled walks. Every third has busy nodes.
    */
   static Coverage runFarApart(long seed, boolean tracing) {
@@ -272,6 +277,18 @@ final class Simulation {
   /** The seed chooses everything but the rules, facts and queries. */
   static Coverage run(long seed, Workload workload) {
     return new Simulation(seed, _ -> workload, /* proving= */ false, /* tracing= */ false).run();
+  }
+
+  /** Some nodes are of an older release, or seem so for as long as a link is not connected. */
+  private void mixReleases(Dice releases) {
+    if (releases.chance(0.25)) {
+      long older = releases.bits();
+      double unconnected = releases.pick(0, 20) / 100.0;
+      for (SimulatedNode node : network.nodes) {
+        node.isOlder =
+            other -> ((older >> node.id | older >> other) & 1) != 0 || releases.chance(unconnected);
+      }
+    }
   }
 
   private Liar addLiar(long seed, List<Liar.Lie> lies) {
@@ -509,11 +526,12 @@ final class Simulation {
     // A Finish may have waited for a packet to share, and then have taken a slow link.
     scheduler.runUntil(
         network.latestArrival, () -> network.nodes.stream().allMatch(SimulatedNode::isEmpty));
-    for (SimulatedNode node : network.nodes) {
-      if (!node.isEmpty()) {
-        throw new AssertionError("n" + node.id + " still holds " + node.footprint());
-      }
+    requireOfAll(SimulatedNode::hasNoTables);
+    if (wiretap.visits() > 0) {
+      scheduler.runUntil(scheduler.now() + TIME_FOR_ENDS_TO_LEAVE, () -> false);
+      scheduler.runUntil(network.latestArrival + SECOND, () -> false);
     }
+    requireOfAll(SimulatedNode::isEmpty);
     scheduler.runUntil(scheduler.now() + SECOND, () -> false);
     if (!familiarQueries.isEmpty()) {
       scheduler.runUntil(scheduler.now() + TIME_FOR_WALKS_TO_END, () -> false);
@@ -521,6 +539,14 @@ final class Simulation {
     for (SimulatedNode node : network.nodes) {
       if (node.isEmpty() && node.hasTimers() && !node.startsProbes()) {
         throw new AssertionError("n" + node.id + " holds nothing, and yet wants to wake");
+      }
+    }
+  }
+
+  private void requireOfAll(Predicate<SimulatedNode> isFreed) {
+    for (SimulatedNode node : network.nodes) {
+      if (!isFreed.test(node)) {
+        throw new AssertionError("n" + node.id + " still holds " + node.footprint());
       }
     }
   }

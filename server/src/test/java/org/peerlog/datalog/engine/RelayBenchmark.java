@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.peerlog.datalog.directory.Directory;
@@ -33,6 +34,7 @@ import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.plan.compiler.Planner;
@@ -42,7 +44,9 @@ import org.peerlog.datalog.transport.Seals;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
+import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Writes;
+import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.supply.rules.SupplyLoops;
 import org.peerlog.supply.sweep.SweepGuard;
@@ -66,7 +70,10 @@ import org.peerlog.supply.sweep.SweepGuard;
  * of the standard rules. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects}
  * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
  * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
- * turn, and for ending a sleep.
+ * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and
+ * {@code -Dcertifiers=false} has no member ask one. {@code -Dslow=7,8} makes those nodes four times
+ * as slow, and {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is
+ * the stream of its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -91,6 +98,16 @@ public final class RelayBenchmark implements Snapshots {
   private static final Audits.Subjects SUBJECTS =
       Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
 
+  private static final boolean TELLS_BACKLOG = !"false".equals(System.getProperty("backlog"));
+  private static final String SLOW_NODES = System.getProperty("slow", "");
+  private static final double SLOWNESS = 8;
+  private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
+  private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
+
+  /** The last frames of an audit may wait so long for company. */
+  private static final long TRAILING_MICROS = 60_000_000;
+
+  private final Map<String, Long> framesByKind = new TreeMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::micros).thenComparingLong(Event::number));
@@ -114,9 +131,7 @@ public final class RelayBenchmark implements Snapshots {
 
   private RelayBenchmark(int nodes) {
     directory = EngineBenchmark.directoryOf(nodes);
-    directory
-        .peers()
-        .forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules() + MODES)));
+    directory.peers().forEach(peer -> programs.add(Program.parse(rulesOf(peer) + MODES)));
     IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
@@ -125,6 +140,22 @@ public final class RelayBenchmark implements Snapshots {
     }
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
+    for (String node : SLOW_NODES.isEmpty() ? new String[0] : SLOW_NODES.split(",", -1)) {
+      machines.get(Integer.parseInt(node)).slowness = SLOWNESS;
+    }
+  }
+
+  private static String rulesOf(Peer peer) {
+    Practice own = WORLD.practice(peer.id());
+    String certifier = HAS_CERTIFIERS ? own.certifier() : null;
+    return new Practice(
+            own.substitutes(),
+            own.routing(),
+            own.standards(),
+            own.waivers(),
+            certifier,
+            own.certifies())
+        .rules();
   }
 
   public static void main(String[] arguments) {
@@ -136,7 +167,8 @@ public final class RelayBenchmark implements Snapshots {
 
   @Override
   public Reading open(Peer peer, Pin pin) {
-    long version = 1 + micros * WRITES_PER_SECOND / programs.size() / 1_000_000;
+    long latest = 1 + micros * WRITES_PER_SECOND / programs.size() / 1_000_000;
+    long version = pin instanceof Pin.Served(long served) ? served : latest;
     return new Reading.Ready(
         new ComputedFacts(WORLD, writes, peer.id(), programs.get(peer.id()), version));
   }
@@ -190,21 +222,27 @@ public final class RelayBenchmark implements Snapshots {
     int count = (int) run[5];
     waits.clear();
     frames = 0;
+    framesByKind.clear();
     packets = 0;
     machines.forEach(each -> each.busyMicros = 0);
     long learningBefore = pathEvents().getOrDefault(Hints.Event.FRAMES, 0L);
-    var audits = new Audits(WORLD, SUBJECTS, stream++);
+    var audits = new Audits(WORLD, SUBJECTS, run.length > 6 ? (long) run[6] : stream++);
     long began = micros;
     long due = began;
     for (int i = 0; i < count; i++) {
       due += (long) (random.nextExponential() / run[0] * 1e6);
-      Ask ask = audits.next();
+      Ask drawn = audits.next();
+      Ask ask = IS_AT_MAKER ? Ask.audit(Parts.maker(drawn.subject()), drawn.subject()) : drawn;
       at(due, () -> ask(ask));
     }
     runWhile(() -> waits.size() < count);
+    long end = micros + TRAILING_MICROS;
+    at(end, () -> {});
+    runWhile(() -> micros < end);
+    framesByKind.replaceAll((_, all) -> Math.round((double) all / count));
     waits.sort(null);
     long lasted = due - began;
-    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
+    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit %s, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
         .formatted(
             waits.stream().mapToLong(wait -> wait).average().orElseThrow(),
             waits.get(count / 2),
@@ -213,6 +251,7 @@ public final class RelayBenchmark implements Snapshots {
             waits.getLast(),
             100.0 * waits.stream().filter(wait -> wait > 1000).count() / count,
             frames / count,
+            framesByKind,
             packets / 2 / count,
             100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
             machines.stream()
@@ -298,6 +337,10 @@ public final class RelayBenchmark implements Snapshots {
     private long countedAt;
     private double recentMicros;
     private long freeAt;
+
+    /** How long frames have lately waited to be read. */
+    private long waitedMicros;
+
     private long busyMicros;
     private long alarmAt = Long.MAX_VALUE;
     private boolean isTurnPlanned;
@@ -336,6 +379,9 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void send(int to, byte[] frame) {
       frames++;
+      new LoadNote(TELLS_BACKLOG ? (int) (waitedMicros / 1000) : 0, LoadNote.NO_NODE, 0)
+          .writeTo(frame);
+      framesByKind.merge(Codec.decode(frame).getClass().getSimpleName(), 1L, Long::sum);
       bytes += frame.length;
       spendOnFrame(writtenTo.add(to));
       double millis = (roundTrip + random.nextDouble() * jitter) / 2;
@@ -349,8 +395,10 @@ public final class RelayBenchmark implements Snapshots {
     }
 
     private void receive(int from, byte[] frame) {
+      long arrivedAt = micros;
       Runnable take =
           () -> {
+            waitedMicros += (Math.max(freeAt, micros) - arrivedAt - waitedMicros) / 32;
             spendOnFrame(readFrom.add(from));
             engine.receive(from, frame);
           };

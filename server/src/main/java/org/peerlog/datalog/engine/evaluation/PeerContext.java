@@ -34,6 +34,7 @@ public final class PeerContext {
   private static final int MOST_RECIPIENTS = 1 << 12;
 
   private static final int TAKEN_BYTES = 48;
+  private static final long MOST_TRIMMED_BYTES = 1 << 20;
 
   final QueryContext query;
   final Snapshot snapshot;
@@ -54,6 +55,8 @@ public final class PeerContext {
   private Map<String, Long> proofSteps = Map.of();
   private boolean isReported = true;
   private boolean isOutOfFuel;
+  private final long epoch;
+  private long writtenSeconds = -1;
   private long unreportedEpoch;
   private long surveyedIndexes;
   private long emptyIndexes;
@@ -76,7 +79,8 @@ public final class PeerContext {
     this.peer = peer;
     this.id = peer.id();
     this.snapshot = snapshot;
-    this.unreportedEpoch = snapshot.epoch();
+    this.epoch = snapshot.epoch();
+    this.unreportedEpoch = epoch;
     this.planner = planner;
     this.onUnreportedWork = onUnreportedWork;
     noteWork();
@@ -149,6 +153,19 @@ public final class PeerContext {
     int count = recipients.cardinality();
     recipients.clear();
     return count;
+  }
+
+  /** See {@link Message.PeerWork#writtenSeconds}. */
+  public long writtenSeconds() {
+    if (writtenSeconds < 0) {
+      writtenSeconds = snapshot.servedMillis() / 1000;
+    }
+    return writtenSeconds;
+  }
+
+  /** The next report is to give the version's epoch, as the first did. */
+  public void repeatEpoch() {
+    unreportedEpoch = epoch;
   }
 
   /** The work since the last report. */
@@ -232,6 +249,14 @@ public final class PeerContext {
   void countFacts(int facts) {
     factsRead += facts;
     noteWork();
+  }
+
+  /** Forgets what costly inline calls have given, if that takes much memory. It costs only time. */
+  public void trimInlineResults() {
+    if (inlineResults != null && inlineResults.bytes() > MOST_TRIMMED_BYTES) {
+      query.memory.release(inlineResults.bytes());
+      inlineResults = null;
+    }
   }
 
   InlineResults inlineResults() {

@@ -9,9 +9,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import org.peerlog.datalog.engine.wire.Pulling;
 
 /**
- * Chooses, for each attempt, whether its calls are pulled or go directly. A pulled hop takes a
- * whole round trip, and a direct one half. But direct calls do not merge, and take four times the
- * frames. So they are used while the network is slow and the nodes are idle.
+ * What an engine has learnt of the network and its load, and what follows for each attempt. The
+ * batches of tables may go directly or by way of the origin. A relayed hop takes a whole round
+ * trip, and a direct one half. But direct batches do not merge, and take four times the frames. So
+ * they are used while the network is slow and the nodes are idle. A walk's calls are always pulled.
  */
 public final class PullPolicy {
   /** Below this round trip, the frames would cost more time than the detours do. */
@@ -31,8 +32,6 @@ public final class PullPolicy {
 
   /** Among a few nodes, direct calls merge well enough until the nodes are nearly full. */
   private static final int BUSY_LOAD_AMONG_FEW = 70;
-
-  private static final int CROWDED_LOAD = 60;
 
   private static final int NARROWING_LOAD = 50;
 
@@ -80,11 +79,6 @@ public final class PullPolicy {
     return isBusy && hasTime && nodes <= FEW_NODES && roundTripMillis < SLOW_NETWORK_MILLIS
         ? NARROW_MILLIS
         : 0;
-  }
-
-  /** One large query can fill a few nodes, but only a crowd fills many. */
-  boolean areManyNodesBusy(int nodes) {
-    return nodes > FEW_NODES && othersLoad >= CROWDED_LOAD;
   }
 
   boolean hasManyQueries() {

@@ -2,6 +2,7 @@ package org.peerlog.datalog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.FaultCause;
@@ -22,9 +23,9 @@ final class ReportedNames {
   }
 
   /** A peer that is not in the directory may have joined just now. */
-  boolean isAboutItsOwnPeers(int node, Message.Report report) {
+  boolean isAboutItsOwnPeers(int node, List<Message.PeerWork> peers) {
     Directory directory = context.directory();
-    for (Message.PeerWork work : report.peers()) {
+    for (Message.PeerWork work : peers) {
       if (directory.peer(work.peer()) instanceof Peer peer && !peer.livesOn(node)) {
         return false;
       }

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.engine.collection.Ints;
@@ -112,6 +111,10 @@ final class WalkSubgoals {
     }
   }
 
+  boolean hasBegun() {
+    return walk != null;
+  }
+
   int peerOf(int number) {
     return states.get(number) >>> PEER_SHIFT;
   }
@@ -126,6 +129,10 @@ final class WalkSubgoals {
 
   boolean isWanted(int number, int part) {
     return (states.get(number) & part) != 0;
+  }
+
+  boolean isWhollyUntaken(int number) {
+    return untakenParts(states.get(number)) == BOTH;
   }
 
   boolean isDone(int number, int part) {
@@ -159,6 +166,21 @@ final class WalkSubgoals {
     return parts;
   }
 
+  /** Returns those of the parts that nobody had taken. */
+  int take(int number, int parts) {
+    int fresh = untakenParts(states.get(number)) & parts;
+    advance(number, 0, fresh, 0);
+    return fresh;
+  }
+
+  /** A visit has come back without these parts. Those that are not done may be taken again. */
+  void giveBack(int number, int parts) {
+    int state = states.get(number);
+    int undone = parts & ~(state >> DONE_SHIFT) & (state >> TAKEN_SHIFT);
+    partsTaken -= Integer.bitCount(undone);
+    set(number, state & ~(undone << TAKEN_SHIFT));
+  }
+
   /** How much of what sites have taken in this attempt is done, from 0 to 1. */
   double doneShare() {
     return partsTaken == 0 ? 0 : (double) partsDone / partsTaken;
@@ -168,12 +190,10 @@ final class WalkSubgoals {
     return untaken > 0;
   }
 
-  /** Gives each {@link #subgoal} with a part that no site has taken, and its number. */
-  void forEachUntaken(ObjIntConsumer<Row> action) {
+  /** Gives each subgoal with a part that nobody has taken. */
+  void forEachUntaken(IntConsumer action) {
     if (hasUntaken()) {
-      forEach(
-          number -> untakenParts(states.get(number)) != 0,
-          number -> action.accept(subgoal(number), number));
+      forEach(number -> untakenParts(states.get(number)) != 0, action);
     }
   }
 

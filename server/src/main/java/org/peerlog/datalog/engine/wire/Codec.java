@@ -2,9 +2,6 @@ package org.peerlog.datalog.engine.wire;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import org.peerlog.datalog.engine.api.Load;
-import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -16,15 +13,6 @@ import org.peerlog.datalog.value.Row;
  * worker.
  */
 public final class Codec {
-  // The flags of one peer's work in a report.
-  private static final int HAS_LOSSES = 1;
-  private static final int HAS_TWO_REPLICAS = 2;
-  private static final int IS_NARROWED = 4;
-  private static final int HAS_TIME = 8;
-
-  /** The last of the year 9999. */
-  private static final long LAST_SECOND = 253_402_300_799L;
-
   /** Nodes' ids are packed into keys beside other things. */
   public static final int MAX_NODE = 0xFFFF;
 
@@ -50,14 +38,15 @@ public final class Codec {
   private static final int FINISH_ATTEMPT = 15;
   private static final int RENEW = 20;
   private static final int HOLD = 21;
-  private static final int VISIT = 22;
+  private static final int TABLE_CALLS = 22;
+  private static final int VISIT = 60;
+  private static final int VISIT_REPLY = 61;
+  private static final int ENDED_QUERIES = 62;
   private static final int RECALL = 30;
   private static final int RECALLED = 31;
   private static final int NOT_SERVING = 27;
   private static final int LINK_POLL = 28;
   private static final int LINK_WORKS = 29;
-
-  private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
 
   private final ByteWriter out = new ByteWriter(4096);
   private final CompressedEntries compressor = new CompressedEntries();
@@ -68,7 +57,8 @@ public final class Codec {
 
   /** Whether an origin has gathered it. For a frame that is known to be well formed. */
   public static boolean isBundle(byte[] frame) {
-    return frame[KIND_OFFSET] == BUNDLE || frame[KIND_OFFSET] == VISIT;
+    int kind = frame[KIND_OFFSET];
+    return kind == BUNDLE || kind == TABLE_CALLS || kind == VISIT;
   }
 
   public byte[] encode(Message message) {
@@ -87,14 +77,24 @@ public final class Codec {
     switch (message) {
       case Message.Work work -> {
         out.putByte(WORK).putLong(work.id()).putBytes(work.terms());
-        put(work.criticalPath()).putVarint(work.millisLeft()).putBytes(work.batch());
+        Fields.put(work.criticalPath(), out).putVarint(work.millisLeft()).putBytes(work.batch());
       }
-      case Message.Visit visit -> {
-        out.putByte(VISIT).putLong(visit.id()).putBytes(visit.terms());
-        put(visit.criticalPath()).putVarint(visit.millisLeft()).putByte(visit.isWide() ? 1 : 0);
+      case Message.TableCalls visit -> {
+        out.putByte(TABLE_CALLS).putLong(visit.id()).putBytes(visit.terms());
+        Fields.put(visit.criticalPath(), out)
+            .putVarint(visit.millisLeft())
+            .putByte(visit.isWide() ? 1 : 0);
         out.putBytes(visit.shape()).putLong(visit.inbox()).putLong(visit.tag());
         out.putBytes(visit.calls());
       }
+      case Visit visit -> visit.writeTo(out.putByte(VISIT));
+      case VisitReply reply ->
+          reply.writeTo(
+              out.putByte(VISIT_REPLY),
+              mayCompress
+                  ? compressor.compress(reply.records(), /* mayPad= */ true)
+                  : reply.records());
+      case EndedQueries ended -> EndedQueries.write(ended.queries(), out.putByte(ENDED_QUERIES));
       case Message.Release release ->
           out.putByte(RELEASE)
               .putLong(release.id())
@@ -102,7 +102,9 @@ public final class Codec {
               .putVarint(release.throughReport());
       case Message.Bundle bundle -> {
         out.putByte(BUNDLE).putBytes(bundle.terms());
-        put(bundle.criticalPath()).putVarint(bundle.millisLeft()).putByte(bundle.isWide() ? 1 : 0);
+        Fields.put(bundle.criticalPath(), out)
+            .putVarint(bundle.millisLeft())
+            .putByte(bundle.isWide() ? 1 : 0);
         encodeSealedBatches(bundle.sealedBatches());
         encodeLetters(bundle.letters());
       }
@@ -113,7 +115,7 @@ public final class Codec {
       case Message.Mapping mapping -> out.putByte(MAPPING).putBytes(mapping.steps());
       case Message.VersionPins versionPins -> {
         out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
-        encodeVersions(versionPins.versions());
+        PeerCodec.encodeVersions(versionPins.versions(), out);
       }
       case Message.Report report -> encodeReport(report, mayCompress);
       case Message.Notice notice -> NoticeCodec.write(notice, out.putByte(NOTICE));
@@ -157,22 +159,25 @@ public final class Codec {
               attempt,
               in.getLong(),
               in.getBytes(),
-              criticalPath(in),
+              Fields.criticalPath(in),
               in.getInt(),
               in.getBytes());
-      case VISIT ->
-          new Message.Visit(
+      case TABLE_CALLS ->
+          new Message.TableCalls(
               query,
               attempt,
               in.getLong(),
               in.getBytes(),
-              criticalPath(in),
+              Fields.criticalPath(in),
               in.getInt(),
               in.getInt(1) == 1,
               in.getBytes(),
               in.getLong(),
               in.getLong(),
               in.getBytes());
+      case VISIT -> Visit.readFrom(query, attempt, in);
+      case VISIT_REPLY -> VisitReply.readFrom(query, attempt, in);
+      case ENDED_QUERIES -> new EndedQueries(EndedQueries.read(in));
       case RELEASE ->
           new Message.Release(query, attempt, in.getLong(), in.getInt(MAX_LEVEL), in.getInt());
       case BUNDLE ->
@@ -180,7 +185,7 @@ public final class Codec {
               query,
               attempt,
               in.getBytes(),
-              criticalPath(in),
+              Fields.criticalPath(in),
               in.getInt(),
               in.getInt(1) == 1,
               sealedBatches(in),
@@ -188,7 +193,8 @@ public final class Codec {
       case PATH_REPLIES -> new Message.PathReplies(query, attempt, in.getLong(), letters(in));
       case MAPPING -> new Message.Mapping(in.getBytes());
       case BRIEFING ->
-          new Message.VersionPins(query, attempt, in.getBytes(), in.getInt(), versions(in));
+          new Message.VersionPins(
+              query, attempt, in.getBytes(), in.getInt(), PeerCodec.versions(in));
       case REPORT -> decodeReport(query, attempt, in);
       case NOTICE -> NoticeCodec.read(query, attempt, in);
       case CHECK -> new Message.Check(query, attempt);
@@ -196,7 +202,8 @@ public final class Codec {
       case FINISH -> new Message.Finish(query, attempt);
       case FINISH_ATTEMPT -> new Message.Finish(query, attempt, /* mayRetry= */ true);
       case HOLD ->
-          new Message.Hold(query, in.getInt(), in.getName(), in.getInt(), list(in, in::getInt));
+          new Message.Hold(
+              query, in.getInt(), in.getName(), in.getInt(), Fields.list(in, in::getInt));
       case RECALL -> new Message.Recall(query, in.getInt());
       case RECALLED ->
           new Message.Recalled(
@@ -207,7 +214,7 @@ public final class Codec {
               in.getVarint(),
               in.getVarint());
       case POLL -> new Message.Poll(query, attempt, in.getInt());
-      case NOT_SERVING -> new Message.NotServing(query, attempt, list(in, in::getInt));
+      case NOT_SERVING -> new Message.NotServing(query, attempt, Fields.list(in, in::getInt));
       case LINK_POLL -> new Message.LinkPoll(query, attempt);
       case LINK_WORKS -> new Message.LinkWorks(query, attempt);
       case SERVING -> new Message.Serving(query, attempt);
@@ -217,7 +224,7 @@ public final class Codec {
 
   private void encodeReport(Message.Report report, boolean mayCompress) {
     out.putByte(REPORT).putLong(report.site()).putVarint(report.sequence());
-    put(report.criticalPath());
+    Fields.put(report.criticalPath(), out);
     out.putVarint(report.consumed().length);
     for (long id : report.consumed()) {
       out.putLong(id);
@@ -239,15 +246,8 @@ public final class Codec {
     for (int level : report.waiting()) {
       out.putVarint(level);
     }
-    encodePeerWork(report.peers());
-    out.putVarint(report.failures().size());
-    for (Message.Failure failure : report.failures()) {
-      Missing missing = failure.missing();
-      out.putVarint(failure.level())
-          .putString(missing.peer())
-          .putVarint(REASONS.indexOf(missing.reason()))
-          .putString(missing.detail());
-    }
+    PeerCodec.encodePeerWork(report.peers(), out);
+    PeerCodec.encodeFailures(report.failures(), out);
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
     encodeSealedBatches(report.sealedBatches());
     encodePathNotes(report.paths());
@@ -255,53 +255,18 @@ public final class Codec {
     for (Message.Visited each : report.visited()) {
       boolean compresses = mayCompress && report.visited().size() == 1;
       out.putLong(each.addressDigest()).putLong(each.tag());
-      out.putRow(compresses ? compressor.compress(each.entries()) : each.entries());
+      out.putRow(
+          compresses ? compressor.compress(each.entries(), /* mayPad= */ false) : each.entries());
     }
     if (report.paths().lossMillis() != LossAges.NEVER) {
       out.putVarint(report.paths().lossMillis()); // It is rare, so most reports end without it.
     }
   }
 
-  private void encodeVersions(List<Message.Version> versions) {
-    out.putVarint(versions.size());
-    versions.forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
-  }
-
-  private static List<Message.Version> versions(ByteReader in) {
-    return list(in, () -> new Message.Version(in.getInt(), in.getVarint()));
-  }
-
-  private void encodePeerWork(List<Message.PeerWork> peers) {
-    out.putVarint(peers.size());
-    for (Message.PeerWork work : peers) {
-      out.putVarint(work.peer())
-          .putVarint(work.version())
-          .putVarint(work.epoch())
-          .putVarint(work.factsRead())
-          .putVarint(work.tuplesShipped());
-      LossAges losses = work.losses();
-      boolean hasLosses = !losses.equals(LossAges.NONE);
-      out.putByte(
-          (hasLosses ? HAS_LOSSES : 0)
-              | (losses.hasTwoReplicas() ? HAS_TWO_REPLICAS : 0)
-              | (work.isNarrowed() ? IS_NARROWED : 0)
-              | (work.writtenSeconds() > 0 ? HAS_TIME : 0));
-      if (hasLosses) {
-        out.putVarint(losses.ownMillis()).putVarint(losses.partnersMillis());
-      }
-      if (losses.hasTwoReplicas()) {
-        out.putVarint(losses.skippedMillis());
-      }
-      if (work.writtenSeconds() > 0) {
-        out.putVarint(work.writtenSeconds());
-      }
-    }
-  }
-
   /** A message for several peers is listed once for each of them, in a row. */
   private static List<Message.Produced> produced(ByteReader in, long site) {
     List<Message.Produced> entries =
-        list(
+        Fields.list(
             in,
             () ->
                 new Message.Produced(
@@ -330,50 +295,17 @@ public final class Codec {
     return messages;
   }
 
-  private static List<Message.PeerWork> peerWork(ByteReader in) {
-    return list(in, () -> workOfOnePeer(in));
-  }
-
-  private static Message.PeerWork workOfOnePeer(ByteReader in) {
-    int peer = in.getInt();
-    long version = in.getVarint();
-    long epoch = in.getVarint();
-    long factsRead = in.getVarint();
-    long tuplesShipped = in.getVarint();
-    int flags = in.getInt(HAS_LOSSES | HAS_TWO_REPLICAS | IS_NARROWED | HAS_TIME);
-    LossAges losses =
-        (flags & HAS_LOSSES) == 0 ? LossAges.NONE : new LossAges(in.getInt(), in.getInt());
-    if ((flags & HAS_TWO_REPLICAS) != 0) {
-      losses = losses.withTwoReplicas(in.getInt());
-    }
-    return new Message.PeerWork(
-        peer,
-        version,
-        epoch,
-        factsRead,
-        tuplesShipped,
-        losses,
-        (flags & IS_NARROWED) != 0,
-        (flags & HAS_TIME) == 0 ? 0 : Math.clamp(in.getVarint(), 0, LAST_SECOND));
-  }
-
   private void encodePathNotes(Message.PathNotes notes) {
     encodeLetters(notes.checks());
     encodeLetters(notes.replies());
-    out.putVarint(notes.versions().size());
-    for (Message.CheckedVersion each : notes.versions()) {
-      out.putVarint(each.peer()).putVarint(each.version()).putVarint(each.epoch());
-    }
+    PeerCodec.encodeCheckedVersions(notes.versions(), out);
     out.putVarint(notes.reliedOn().size());
     notes.reliedOn().forEach(out::putVarint);
   }
 
   private static Message.PathNotes pathNotes(ByteReader in) {
     return new Message.PathNotes(
-        letters(in),
-        letters(in),
-        list(in, () -> new Message.CheckedVersion(in.getInt(), in.getVarint(), in.getVarint())),
-        list(in, in::getInt));
+        letters(in), letters(in), PeerCodec.checkedVersions(in), Fields.list(in, in::getInt));
   }
 
   private void encodeLetters(List<Message.Letter> letters) {
@@ -382,7 +314,7 @@ public final class Codec {
   }
 
   private static List<Message.Letter> letters(ByteReader in) {
-    return list(in, () -> new Message.Letter(in.getInt(MAX_NODE), in.getBytes()));
+    return Fields.list(in, () -> new Message.Letter(in.getInt(MAX_NODE), in.getBytes()));
   }
 
   private void encodeSealedBatches(List<Message.SealedBatch> sealedBatches) {
@@ -395,7 +327,7 @@ public final class Codec {
   private static Message.Report decodeReport(long query, long attempt, ByteReader in) {
     long site = in.getLong();
     int sequence = in.getInt();
-    CriticalPath criticalPath = criticalPath(in);
+    CriticalPath criticalPath = Fields.criticalPath(in);
     var consumed = new long[in.getCount()];
     for (int i = 0; i < consumed.length; i++) {
       consumed[i] = in.getLong();
@@ -405,17 +337,8 @@ public final class Codec {
     for (int i = 0; i < waiting.length; i++) {
       waiting[i] = in.getInt(MAX_LEVEL);
     }
-    List<Message.PeerWork> peers = peerWork(in);
-    List<Message.Failure> failures =
-        list(
-            in,
-            () ->
-                new Message.Failure(
-                    in.getInt(MAX_LEVEL),
-                    new Missing(
-                        in.getString(),
-                        REASONS.get(in.getInt(REASONS.size() - 1)),
-                        in.getString())));
+    List<Message.PeerWork> peers = PeerCodec.peerWork(in);
+    List<Message.Failure> failures = PeerCodec.failures(in);
     long messages = in.getVarint();
     long bytes = in.getVarint();
     byte[] batch = in.getBytes();
@@ -444,7 +367,8 @@ public final class Codec {
 
   private static List<Message.Visited> visited(ByteReader in) {
     List<Message.Visited> views =
-        list(in, () -> new Message.Visited(in.getLong(), in.getLong(), in.getRow(new Row())));
+        Fields.list(
+            in, () -> new Message.Visited(in.getLong(), in.getLong(), in.getRow(new Row())));
     if (views.size() != 1) {
       return views.isEmpty() ? views : views.stream().map(Message.Visited::copy).toList();
     }
@@ -459,29 +383,7 @@ public final class Codec {
   }
 
   private static List<Message.SealedBatch> sealedBatches(ByteReader in) {
-    return list(
+    return Fields.list(
         in, () -> new Message.SealedBatch(in.getInt(MAX_NODE), in.getLong(), in.getBytes()));
-  }
-
-  private static <T> List<T> list(ByteReader in, Supplier<T> item) {
-    int count = in.getCount();
-    if (count == 0) {
-      return List.of();
-    }
-    List<T> items = new ArrayList<>(count);
-    for (int left = count; left > 0; left--) {
-      items.add(item.get());
-    }
-    return items;
-  }
-
-  private ByteWriter put(CriticalPath path) {
-    return out.putVarint(path.hops())
-        .putVarint(Math.min(Integer.MAX_VALUE, path.load().queuedMillis()))
-        .putVarint(Math.min(Integer.MAX_VALUE, path.load().workedMillis()));
-  }
-
-  private static CriticalPath criticalPath(ByteReader in) {
-    return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), new Load(in.getInt(), in.getInt()));
   }
 }
