@@ -38,7 +38,9 @@ class Forger:
     def false_visits(self, victim: str, peer: str, hidden: str, reader: str, hosts: list[str]) -> dict[str, Any]:
         """Visits for private relations, for one that is exported only to `reader`, and for very many parts."""
         mal, node = self.mal, self.traitor.link(victim)
-        replies = [frame for frame in self.visit(node, AUDIT, peer, ["a0"]) if frame[member.KIND_AT] == member.VISIT_REPLY]
+        replies = [
+            frame for frame in self.visit(node, AUDIT, peer, ["a0"]) if frame[member.KIND_AT] == member.VISIT_REPLY
+        ]
         understood = "a0" in self.answers(node, AUDIT, peer, ["a0"]) and any(map(walks.visited, replies))
         origins, got = [None, (mal.node_ids[hosts[0]], mal.peer_ids[reader]), (mal.node, mal.peer_ids[reader])], []
         for second, origin in itertools.product(("secret", "price"), origins):
