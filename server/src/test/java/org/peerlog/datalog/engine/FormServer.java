@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
@@ -40,6 +42,12 @@ final class FormServer implements AutoCloseable {
 
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (exchange.getRequestURI().getPath().endsWith("/forms")) { // It offers no recalls.
+        byte[] list = "{\"forms\": [{\"name\": \"portfolio\"}]}".getBytes(UTF_8);
+        exchange.sendResponseHeaders(200, list.length);
+        exchange.getResponseBody().write(list);
+        return;
+      }
       JsonNode request = new ObjectMapper().readTree(exchange.getRequestBody());
       List<String> parameters = new ArrayList<>();
       request
