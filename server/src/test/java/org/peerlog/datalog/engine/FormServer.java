@@ -42,10 +42,10 @@ final class FormServer implements AutoCloseable {
 
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
-      if (exchange.getRequestMethod().equals("GET")) { // The monitor then asks for no recalls.
-        byte[] none = "{\"forms\": []}".getBytes(UTF_8);
-        exchange.sendResponseHeaders(200, none.length);
-        exchange.getResponseBody().write(none);
+      if (exchange.getRequestURI().getPath().endsWith("/forms")) { // It offers no recalls.
+        byte[] list = "{\"forms\": [{\"name\": \"portfolio\"}]}".getBytes(UTF_8);
+        exchange.sendResponseHeaders(200, list.length);
+        exchange.getResponseBody().write(list);
         return;
       }
       JsonNode request = new ObjectMapper().readTree(exchange.getRequestBody());
