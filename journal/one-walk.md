@@ -22,7 +22,7 @@ A record is all that a walk needs of one subgoal: its calls, and the answers of 
 The node keeps only the query's first version of each peer. Anything else that it keeps between visits is a cache, whose loss costs time. The walk is over when no visit is out and no call is due.
 A subgoal that has no record goes to today's tables, with their sites and ledger.
 
-**One table at the origin.** Each subgoal is numbered once. Flat arrays by that number hold what the walk knows of it, and are the judge's input. They lie in memory for a small audit, and in mapped files for a large one.
+**One table at the origin.** Each subgoal is numbered once. Flat arrays by that number hold what the walk knows of it, and are the judge's input. They lie in memory for a small audit, and in mapped files for a large one. ([Pages were built instead](paged-tables.md).)
 The engine knows records and calls, and nothing of parts.
 
 **Two paces.** An audit goes in rounds, and a node follows calls among its own peers. A long walk has one queue and one visit out for each node, as large as that node's credit.

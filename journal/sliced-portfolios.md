@@ -1,5 +1,7 @@
 # A portfolio larger than the memory
 
+Ranges have been replaced by [tables that outgrow the heap](paged-tables.md).
+
 ## The problem
 
 The night's target is 5,000 products for each member. The form had been timed only on 5,000 small products with 100,000 parts between them.
