@@ -16,7 +16,7 @@ At full size that multiplied the work by four or five, and no portfolio finished
 A walk numbers its parts as it finds them, so most arrays are written and read in order. The hash table is not, and stays in one piece while it fits in a fifth of the memory.
 The first 2,048 elements of an array are plain, so a small audit has few pages or none. Only a node's own queries may page, or another member could fill its disk.
 
-We had thought that five million parts would need the disk badly, and ranges were chosen because climbing would read it at random. But they take under 100 bytes each, and a quarter of the usual heap costs only a quarter more CPU.
+We had thought that five million parts would need the disk badly, and ranges were chosen because climbing would read it at random. But they take about 100 bytes each, and a quarter of the usual heap costs only a quarter more CPU.
 
 ## From findings to products
 
@@ -55,6 +55,8 @@ In a warm profile, half of the asked node's work is the walk, mostly waits for m
 | Whom a product waits for, if its maker answered but its certifier did not | All the missing peers. A verdict does not say who asked whom |
 | A product on a loop, with a waiver | It is judged once more as the root. The portfolio gives it the loop as a reason, and its own audit does not |
 | The monitor and the console | They ask it only after an incomplete portfolio. A complete one already tells which products fail, and a further walk would cost every night half as much again |
+
+`ProductsTest` compares it with a plain search on random bills with loops, scoped waivers and silent peers. It caught four planted bugs of four: in the loops' search, the count of added sources, the second judgement, and the parts in doubt.
 
 ## What is left
 
