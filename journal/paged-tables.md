@@ -46,6 +46,16 @@ With two nodes killed on the way, a portfolio took three attempts, read 2.5% mor
 
 In a warm profile, half of the asked node's work is the walk, mostly waits for memory in the hash table. The other half makes the findings' rows, with several objects and strings for each. The collector paused for 1.7 s in all.
 
+`tools/bench night` ran on a quiet machine of 32 cores, three times for each build in turn: seed 4417, 8 peers on 8 nodes, 20 million facts, new JVMs with heaps of 512 MiB, and no writes. Every answer was right.
+The newer build also has stateless visits, and the other changes of that time.
+
+| | the last portfolio ended, s | the median one, s | the nodes' CPU, s | MB for each | facts read, over those needed |
+|---|---|---|---|---|---|
+| in ranges | 24.4, 17.3, 14.7 | 13.1, 5.6, 4.8 | 223, 125, 127 | 123 | 2.46 |
+| one walk | 20.3, 9.4, 7.4 | 15.2, 5.4, 5.4 | 247, 133, 120 | 50 | 1.14 |
+
+So at this size the last portfolio gains, and the median one and the total CPU do not. The JVMs were new, and no profile was taken.
+
 ## A result for each product
 
 | question | choice |
