@@ -6,7 +6,6 @@ import static org.peerlog.datalog.engine.origin.AwaitedPeers.ANY_PEER;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -448,17 +447,8 @@ final class Attempt implements AttemptWalk.Host {
     }
   }
 
-  /** Adds each visit that is out, as if the ledger had it. */
   private Collection<Ledger.Outstanding> withVisits(Collection<Ledger.Outstanding> messages) {
-    if (walk == null || walk.visits.out().isEmpty()) {
-      return messages;
-    }
-    List<Ledger.Outstanding> all = new ArrayList<>(messages);
-    for (VisitQueues.Out visit : walk.visits.out()) {
-      var message = Message.Produced.of(firstId - 1, visit.node(), 0, visit.calls().peers());
-      all.add(new Ledger.Outstanding(context.node(), message));
-    }
-    return all;
+    return walk == null ? messages : walk.addVisitsOut(messages, firstId - 1);
   }
 
   private void check(int node) {

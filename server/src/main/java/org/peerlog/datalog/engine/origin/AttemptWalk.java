@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine.origin;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
@@ -154,6 +156,19 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
       paths.follow();
     }
     return !hasOtherVersion;
+  }
+
+  /** Those messages, and each visit that is out, as if the ledger had it under that id. */
+  Collection<Ledger.Outstanding> addVisitsOut(Collection<Ledger.Outstanding> messages, long id) {
+    if (visits.out().isEmpty()) {
+      return messages;
+    }
+    List<Ledger.Outstanding> all = new ArrayList<>(messages);
+    for (VisitQueues.Out visit : visits.out()) {
+      var message = Message.Produced.of(id, visit.node(), 0, visit.calls().peers());
+      all.add(new Ledger.Outstanding(context.node(), message));
+    }
+    return all;
   }
 
   private WalkPaths paths() {
