@@ -73,7 +73,14 @@ One seed in about 2,500 showed that.
 On 400 machines, four slow suppliers set the pace for all while the mean machine was two thirds idle. Every frame tells of its sender's backlog. An origin that hears of 48 ms or more now routes new attempts to that node's partners for about 2 s,
 and for twice as long each time that it finds the backlog again, up to about 32 s. [Choosing by load failed before](balancing-copies.md) among neighbours that were all full. So a node is not avoided if a partner is known to be half as far behind, nor among 16 nodes or fewer.
 
-@@BACKLOG
+In the model, with four suppliers eight times as slow (`-Dslow=21,35,59,62`, and the runs `20,40,0,0,200,2000,72 wait,10 200,40,0,0,200,2000,72`):
+
+| | p50, p90, p99, ms | the slow nodes' load, % | frames |
+|---|---|---|---|
+| no node tells of its backlog | 822, 3,428, 4,868 | 134, 134, 126, 76 | 818 |
+| origins avoid them | 384, 963, 1,855 | 94, 87, 85, 60 | 751 |
+
+The model's backlog is how long frames have waited, and it has no admission. With nodes only four times as slow, which were about 90% busy, it changed little: p99 went from 3,527 to 3,476 ms, in a run where loops were unknown.
 
 An origin uses nodes of its own parity, so it seldom knows a partner's backlog before it has sent work there. Twins would mend that. A visit that is late is not yet sent to the other copy.
 
