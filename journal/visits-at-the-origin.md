@@ -95,8 +95,10 @@ An origin uses nodes of its own parity, so it seldom knows a partner's backlog b
 
 - The benchmark's stand-in for a store ignored pins. Sites had held their snapshots, so that never showed. A node that had dropped an idle visit's snapshot then read a later version, and the query retried until its deadline.
 - The simulation's liar marks its calls as kept. Its tables now report calls to its own peers too, so it was hiding its own facts, which no protocol can notice. It now spares those.
+- Two planted bugs seemed to be caught, at one and the same seed, and were not once the liar was mended. A forged record with no answers hides a peer from the oracle too, so it now has a false answer.
+  The other bug, that any node may reply to a visit, is hidden by the check of each record's peer, and left the list.
 
 ## Tests
 
 The simulation has visits in every mode. A quarter of its seeds mix releases, and the limits for long walks follow `EngineLimits`, so that small graphs meet them.
-Its liar replies to others' visits and checks, adds records of others' peers to its own replies, and poses as the origin. `tools/plant-bugs` has nine more bugs.
+Its liar replies to others' visits and checks, adds records of others' peers to its own replies, and poses as the origin. `tools/plant-bugs` has eight more bugs.

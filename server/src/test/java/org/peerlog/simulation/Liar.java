@@ -133,8 +133,8 @@ final class Liar {
     @Nullable Long enginesSite;
     int[] waiting = {};
 
-    /** By id, how many calls each visit to it had. */
-    final Map<Integer, Integer> callsOfVisits = new HashMap<>();
+    /** By id, the visits to it. */
+    final Map<Integer, Visit> visits = new HashMap<>();
 
     /** For each report that it has sent, the number of its engine's last report by then. */
     final List<Integer> enginesReports = new ArrayList<>();
@@ -261,7 +261,7 @@ final class Liar {
     } else if (message instanceof Message.TableCalls visit) {
       overhear(new Overheard(known, message, from, to, visit.id()), asBatch(known, visit));
     } else if (message instanceof Visit visit && to == node) {
-      known.callsOfVisits.put(visit.id(), WalkEntries.read(visit.calls()).size());
+      known.visits.put(visit.id(), visit);
     } else if (message instanceof Visit visit) {
       overhear(new Overheard(known, message, from, to, visit.id()), new byte[0]);
     } else if (message instanceof Message.Bundle bundle) {
@@ -315,9 +315,9 @@ final class Liar {
       return honest;
     }
     VisitReply forged = lie == Lie.HINT ? VisitLies.withHint(honest, falsePath()) : null;
-    if (lie == Lie.FORGE_RECORD
-        && known.callsOfVisits.get(honest.visit()) instanceof Integer asked) {
-      forged = VisitLies.withForgedRecord(honest, asked, this::isOwn, dice);
+    if (lie == Lie.FORGE_RECORD && known.visits.get(honest.visit()) instanceof Visit visit) {
+      Row answer = madeUp(WalkShape.decode(visit.shape()).continuation().goal().answerWidth());
+      forged = VisitLies.withForgedRecord(honest, visit, answer, this::isOwn, dice);
     }
     if (forged == null) {
       return honest;

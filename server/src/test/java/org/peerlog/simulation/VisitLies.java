@@ -18,6 +18,7 @@ import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.store.LossAges;
+import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.simulation.workload.Dice;
 
@@ -54,19 +55,22 @@ final class VisitLies {
   }
 
   /**
-   * Its own reply, which now also has an empty record for its last call, if that is another's.
+   * Its own reply, which now also has a record for its last call, if that is another's.
    *
-   * @param asked how many calls the visit had
+   * @param answer a made-up answer of the visit's second call
    */
   static @Nullable VisitReply withForgedRecord(
-      VisitReply honest, int asked, IntPredicate isOwn, Dice dice) {
+      VisitReply honest, Visit visit, Row answer, IntPredicate isOwn, Dice dice) {
     List<RecordEntries.Entry> entries = RecordEntries.read(honest.records());
     List<RecordEntries.Call> calls = entries.stream().flatMap(it -> it.calls().stream()).toList();
     if (calls.isEmpty() || isOwn.test(calls.getLast().peer())) {
       return null;
     }
-    entries.add(
-        new RecordEntries.Entry(drawFlags(dice), asked + calls.size() - 1, Row.EMPTY, List.of()));
+    int flags = drawFlags(dice);
+    Row answers =
+        (flags & RecordEntry.ANSWERED) == 0 ? Row.EMPTY : new ByteWriter(16).putRow(answer).asRow();
+    int place = WalkEntries.read(visit.calls()).size() + calls.size() - 1;
+    entries.add(new RecordEntries.Entry(flags, place, answers, List.of()));
     return RecordEntries.with(honest, RecordEntries.write(entries), honest.paths());
   }
 

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongSupplier;
 import org.peerlog.datalog.engine.schedule.TimerQueue;
 import org.peerlog.datalog.engine.wire.EndedQueries;
+import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;
 import org.peerlog.datalog.engine.wire.Visit;
 
@@ -71,11 +72,15 @@ final class EndedQueryLists {
     }
   }
 
-  /** A node that is lost, or has gone back to an older release, will ask if it needs to. */
+  /** The link may have closed since the visit, and any release may answer the next dial. */
   private void send(int node) {
     long[] queries = take(node);
     if (sink.wireVersion(node) >= Visit.FIRST_WIRE_VERSION) {
       sink.send(node, new EndedQueries(queries));
+    } else {
+      for (long query : queries) {
+        sink.send(node, new Message.Finish(query, /* attempt= */ 0));
+      }
     }
   }
 }

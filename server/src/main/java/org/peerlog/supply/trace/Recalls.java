@@ -78,9 +78,10 @@ public final class Recalls extends Trace {
   public static String query(Value part, Value lot) {
     String start =
         """
-      form_start(%1$s, %2$s, "", 0).
-      form_start(%1$s, L, Customer, 1) :- shipped(%1$s, L, Customer), upper(trim(L)) = %3$s.
-      """.formatted(constant(part), constant(lot), constant(TraceRules.keyOf(lot)));
+        form_start(%1$s, %2$s, "", 0).
+        form_start(%1$s, L, Customer, 1) :- shipped(%1$s, L, Customer), upper(trim(L)) = %3$s.
+        """
+            .formatted(constant(part), constant(lot), constant(TraceRules.keyOf(lot)));
     return WALK + START_RULES + start + GOAL;
   }
 

@@ -1,8 +1,8 @@
 package org.peerlog.supply.trace;
 
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.Ints;

@@ -37,7 +37,6 @@ public final class Screen extends Trace {
   private static final Text RESTRICTED = Value.of("restricted");
   private static final Text UNDECLARED = Value.of("undeclared");
 
-
   private record Declaration(Value maker, Value key, Value value, Value until) {}
 
   private final Value topic;
@@ -79,14 +78,16 @@ public final class Screen extends Trace {
         part == null
             ? "form_start(P, \"*\", \"\", 0) :- catalogue(P, product).\n"
             : "form_start(%s, \"*\", \"\", 0).\n".formatted(constant(part));
-    String walk = """
-      form_row(0, P, M, "", "", "", "", "", "", "", "") :- form_part(P, M).
-      form_row(1, P, M, "*", Kind, V1, V2, V3, V4, V5, V6) :-
-          form_part(P, M), form__declared@M(P, Kind, V1, V2, V3, V4, V5, V6, %1$s).
-      form_row(4, K, List, "", "", "", "", "", "", "", "") :- restricts(%1$s, K, List).
-      form_part(P, M) :- form_start(A, _, _, _), Self = self, form__parts@Self(A, P, M).
-      form_part(P, self) :- form_start(P, _, _, _).
-      """.formatted(constant(TraceRules.keyOf(topic)));
+    String walk =
+        """
+        form_row(0, P, M, "", "", "", "", "", "", "", "") :- form_part(P, M).
+        form_row(1, P, M, "*", Kind, V1, V2, V3, V4, V5, V6) :-
+            form_part(P, M), form__declared@M(P, Kind, V1, V2, V3, V4, V5, V6, %1$s).
+        form_row(4, K, List, "", "", "", "", "", "", "", "") :- restricts(%1$s, K, List).
+        form_part(P, M) :- form_start(A, _, _, _), Self = self, form__parts@Self(A, P, M).
+        form_part(P, self) :- form_start(P, _, _, _).
+        """
+            .formatted(constant(TraceRules.keyOf(topic)));
     return walk + START_RULES + starts + GOAL;
   }
 
