@@ -183,6 +183,23 @@ class PulledWalkTest {
   }
 
   @Test
+  void answersThatTheOriginsTablesWorkOnAreFetchedAgainAfterAFault() {
+    Peers peers = consortium(OPEN);
+    peers.tamper(this::note);
+    peers.hold((_, to) -> to == 2 * D);
+    Peers.Answer answer =
+        peers.start("?- source(top, P, M), status@M(P, S), not status@M(P, ugly).", false, false);
+    peers.pass(50);
+    assertThat(visitedPeers()).contains(C);
+
+    peers.origin().lost(2 * D);
+    peers.finish(answer);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  @Test
   void aCallThatAReplyLeavesOutIsMadeAgain() {
     var peers =
         new Peers(

@@ -137,6 +137,7 @@ final class SupplyChains implements Workload {
           "?- source@$a($A, X, M), bom@M(X, C, S).",
           "?- source@$a($A, X, M), flagged@M(X).",
           "?- source@$a($A, X, M), not flagged@M(X).",
+          "?- source@$a($A, X, M), status@M(X, S), not bad@M(X).",
           "?- source@$a($A, X, M), bom@M(X, C, S), not bad@S(C).",
           "row(X, M, none) :- source@$a($A, X, M). row(X, M, S) :- source@$a($A, X, M), bom@M(X, _,"
               + " S). ?- row(X, M, S).",
