@@ -16,8 +16,9 @@ import org.peerlog.datalog.fairness.Usage;
  *   <li><em>Small</em> sites go in the order in which their queries reached this node, so a query
  *       that was admitted does not wait behind newcomers. The order rests on this node's own clock,
  *       so a member gains nothing by lying about a query's age.
- *   <li><em>Large</em> sites go in the same order, so that of too many some finish. They have as
- *       much time as the small ones, whose sixty hops therefore do not each wait behind them.
+ *   <li><em>Large</em> sites go in the order in which they were asked, so that of too many some
+ *       finish. They have as much time as the small ones, whose sixty hops therefore do not each
+ *       wait behind them.
  *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have a quarter as much, however many
  *       they are, and share it as a {@link FairQueue} says. So do large sites that have minutes
  *       left.
@@ -59,6 +60,9 @@ final class RunQueue {
    * A light lane owes the others no more than this, since those who ran up the debt may be gone.
    */
   private static final long MOST_DEBT_MILLIS = 20;
+
+  /** All that a lie about a large query's age can gain. */
+  private static final long MOST_CLAIMED_MILLIS = 1000;
 
   private static final int FEW_LARGE_SITES = 8;
 
@@ -172,12 +176,19 @@ final class RunQueue {
       job.dueAt =
           job.lane == overdue
               ? job.openedAt
-              : Math.max(job.openedAt, job.wasHeavyAt + Job.LARGE_MILLIS);
+              : Math.max(seniorityOf(job), job.wasHeavyAt + Job.LARGE_MILLIS);
     }
     if (job.lane != small) {
       job.leaveBacklog(false, now);
     }
     job.lane.add(job);
+  }
+
+  /** Of too many large queries some finish only if all nodes serve the same ones first. */
+  private long seniorityOf(Job job) {
+    return job.lane == large
+        ? Math.clamp(job.askedAt, job.openedAt - MOST_CLAIMED_MILLIS, job.openedAt)
+        : job.openedAt;
   }
 
   private Lane laneFor(Job job, long now) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.fairness.Asker;
@@ -45,6 +46,25 @@ class RunQueueTest {
     queue.open(liar, now);
     queue.add(liar, now);
     assertThat(next().query).isEqualTo(1);
+  }
+
+  @Test
+  void largeQueriesGoInTheOrderTheyWereAskedButALieGainsOnlyASecond() {
+    openLarge(1, now);
+    now += 900;
+    openLarge(2, now - 100);
+    now += 200;
+    openLarge(3, now - 400);
+    openLarge(4, 0);
+    assertThat(Stream.generate(() -> next().query).limit(4)).containsExactly(1L, 4L, 3L, 2L);
+  }
+
+  private void openLarge(int query, long askedAt) {
+    var job = new Job(query, new Asker(query, "auditor"), now + 60_000);
+    job.askedAt = askedAt;
+    job.isKnownToBeLarge = true;
+    queue.open(job, now);
+    queue.add(job, now);
   }
 
   @Test
