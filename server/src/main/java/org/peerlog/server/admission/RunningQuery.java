@@ -108,9 +108,13 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
     return wasStarved || 3 * Math.max(lost, loadedMillis) > now - askedAt;
   }
 
-  /** Whether one node has spent a third of the time on it, and none that it needs is full. */
+  /**
+   * Whether one node has spent a third of the time on it, and other queries have hardly delayed it.
+   */
   boolean isWorkedOn(long now) {
-    return !hasMetAFullNode && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
+    return !hasMetAFullNode
+        && 5 * load.queuedMillis() < now - startedAt
+        && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
   }
 
   /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */
