@@ -342,7 +342,8 @@ public final class Admissions implements Queries {
       return false;
     }
     boolean isColdAndBusy = usedMillis < COLD_MILLIS && book.hasBeenBusySince(query.askedAt);
-    boolean cameInACrowd = query.startedAt >= query.ticket().dueAt;
+    boolean cameInACrowd =
+        query.startedAt >= query.ticket().dueAt || book.ownOpen() > running.size();
     boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy && !cameInACrowd;
     return isAlone
         ? now - query.startedAt >= 3 * TICK_MILLIS
