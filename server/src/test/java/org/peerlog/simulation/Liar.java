@@ -119,6 +119,7 @@ final class Liar {
     static final List<Lie> ABOUT_CONSULTS = List.of(REPLY_TO_CONSULT, CONSULT_FIRST);
     static final List<Lie> WITH_PATHS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, OWN_LINKS));
     static final List<Lie> IN_WALKS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, BREAK_SITE));
+    static final List<Lie> ABOUT_WALKS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, VISIT));
     static final List<Lie> WITHOUT_PATHS = List.copyOf(EnumSet.range(POSE_AS_ORIGIN, BREAK_SITE));
     static final List<Lie> ABOUT_PATHS = List.copyOf(EnumSet.range(HINT, OWN_LINKS));
   }
@@ -177,8 +178,9 @@ final class Liar {
     ownPeer = own.id();
     node = dice.chance(0.5) ? own.primary() : own.replica();
     boolean prefersPaths = choices.contains(Lie.WALK) && dice.chance(0.75);
+    List<Lie> others = choices.equals(Lie.IN_WALKS) && dice.chance(0.5) ? Lie.ABOUT_WALKS : choices;
     lies =
-        dice.shuffled(prefersPaths ? Lie.ABOUT_PATHS : choices)
+        dice.shuffled(prefersPaths ? Lie.ABOUT_PATHS : others)
             .subList(0, Math.min(choices.size(), dice.pick(1, 1, 1, 2, 4)));
     eagerness = dice.pick(10, 40, 100) / 100.0;
     liesPerQuery = dice.pick(1, 1, 3, 10);
