@@ -97,6 +97,7 @@ An origin uses nodes of its own parity, so it seldom knows a partner's backlog b
 - The simulation's liar marks its calls as kept. Its tables now report calls to its own peers too, so it was hiding its own facts, which no protocol can notice. It now spares those.
 - Two planted bugs seemed to be caught, at one and the same seed, and were not once the liar was mended. A forged record with no answers hides a peer from the oracle too, so it now has a false answer.
   The other bug, that any node may reply to a visit, is hidden by the check of each record's peer, and left the list.
+- An older planted bug, in answers that the origin's tables work on, survived 3,000 seeds, since no walk of the simulation had such answers. One has now, and seed 9 finds it.
 
 ## Tests
 

@@ -312,8 +312,9 @@ final class Liar {
   }
 
   private VisitReply falsify(Known known, VisitReply honest) {
-    Lie lie = dice.pick(lies);
-    if (liesTo(honest.query()).size() >= liesPerQuery || !dice.chance(eagerness)) {
+    // Its own replies are few, so it takes its first chance.
+    Lie lie = lies.contains(Lie.FORGE_RECORD) ? Lie.FORGE_RECORD : dice.pick(lies);
+    if (liesTo(honest.query()).contains(lie)) {
       return honest;
     }
     VisitReply forged = lie == Lie.HINT ? VisitLies.withHint(honest, falsePath()) : null;
