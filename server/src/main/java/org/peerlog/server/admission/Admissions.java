@@ -212,8 +212,11 @@ public final class Admissions implements Queries {
     } else if (isColdAndBehind(query, now)) {
       ticket.refuse(Reason.COLD, now);
     } else {
-      ticket.book(
-          keepers, isBystander, forecast.isDrawing(query.deadline - query.askedAt, now), now);
+      // Among few nodes, each origin has so many queries that their questions share frames.
+      boolean hasWonADraw =
+          host.nodes() > Bookings.FEW_NODES
+              && forecast.isDrawing(query.deadline - query.askedAt, now);
+      ticket.book(keepers, isBystander, hasWonADraw, now);
       if (keepers.isEmpty() && patience == 1 && !isBystander && ticket.isWaiting()) {
         keeperless.add(ticket);
       }

@@ -22,7 +22,7 @@ final class Bookings {
   private static final long FIRST_CHOICE_MILLIS = 20;
 
   /** So few are all fairly busy at a light load, and each asks enough to learn its hubs soon. */
-  private static final int FEW_NODES = 48;
+  static final int FEW_NODES = 48;
 
   private static final int BUSY_PERCENT = 30;
 
