@@ -20,7 +20,7 @@ def case(trigger: bool) -> str | None:
         w.up()
         w.add("x", revoked=[["PIN", "AS9100", "2024-01-01"]])
         need(w.form("z", "upstream?part=DOOR")["findings"] == 1, "z has not read the revocation")
-        need(eventually(lambda: list((w.dir("n2") / "witnessed").iterdir()), 60), "z has no note")
+        need(eventually(lambda: list(w.dir("n2").glob("witnessed/*")), 60), "z has no note")
         w.stop_all("n0", "n1", *(("n2", "n3") if trigger else ()))
         for node in ("n0", "n1"):
             w.put_back(w.dir(node))
