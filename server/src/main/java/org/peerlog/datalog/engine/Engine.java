@@ -11,21 +11,25 @@ import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Question;
-import org.peerlog.datalog.engine.origin.Beat;
 import org.peerlog.datalog.engine.origin.CoordinatorContext;
 import org.peerlog.datalog.engine.origin.NodeHealth;
 import org.peerlog.datalog.engine.origin.PullPolicy;
 import org.peerlog.datalog.engine.origin.QueryCoordinator;
+import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.schedule.Scheduler;
 import org.peerlog.datalog.engine.schedule.SiteScheduler;
 import org.peerlog.datalog.engine.schedule.TimerQueue;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.EndedQueries;
 import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;
@@ -60,7 +64,7 @@ public final class Engine {
   private final PiggybackBuffer piggybackBuffer;
   private final NodeHealth health = new NodeHealth();
   private final TimerQueue timers = new TimerQueue();
-  private final Beat beat;
+  private final EndedQueryLists endedQueries;
   private final PullPolicy pullPolicy;
   private final Codec codec = new Codec();
   private final Long2ObjectMap<OwnQuery> ownQueries = new Long2ObjectLinkedOpenHashMap<>();
@@ -77,7 +81,7 @@ public final class Engine {
   public Engine(SiteContext context, EngineHost host) {
     this.context = context;
     this.host = host;
-    this.beat = host.beat();
+    this.endedQueries = new EndedQueryLists(coordinatorContext, timers, host::nowMillis);
     this.pullPolicy = new PullPolicy();
     this.piggybackBuffer = new PiggybackBuffer(host, timers);
     this.scheduler = new SiteScheduler(host, timers, context.limits().heavyMillis());
@@ -122,13 +126,17 @@ public final class Engine {
     long began = host.workMillis();
     Message message = Codec.decode(frame);
     pullPolicy.heardLoad(LoadNote.busyPercentOf(frame));
+    int backlogMillis = LoadNote.of(frame).ownMillis();
+    if (backlogMillis > 0) {
+      health.heardBacklog(node, backlogMillis, coordinatorContext.directory(), host.nowMillis());
+    }
     dispatch(node, message, frame.length);
     if (message instanceof Message.Opening) {
       sites.countWork(message.attempt(), host.workMillis() - began);
     }
     drainLoopback();
-    if (message instanceof Message.Report report) {
-      sites.catchUp(report, this::drainLoopback);
+    if (message instanceof Message.Report || message instanceof VisitReply) {
+      sites.catchUp(message, this::drainLoopback);
       drainLoopback();
     }
   }
@@ -205,6 +213,13 @@ public final class Engine {
     mappings.learner.receive(context.node(), steps);
   }
 
+  /** Takes that origin's word, which may have come to another of this node's engines. */
+  public void queriesEnded(int origin, long[] queries) {
+    for (long query : queries) {
+      sites.queryEnded(origin, query);
+    }
+  }
+
   /** How long a new query would wait here, unless the queue is only a burst. */
   public int backlogMillis() {
     return scheduler.backlogMillis();
@@ -238,7 +253,15 @@ public final class Engine {
           sites.receive(node, work);
         }
       }
-      case Message.Visit visit -> sites.receive(node, visit);
+      case Message.TableCalls calls -> sites.receive(node, calls);
+      case Visit visit -> {
+        if (visit.ended().length > 0) {
+          queriesEnded(node, host.passOnEnded(node, visit.ended(), /* canWait= */ true));
+        }
+        sites.receive(node, visit);
+      }
+      case EndedQueries ended ->
+          queriesEnded(node, host.passOnEnded(node, ended.queries(), /* canWait= */ false));
       case Message.Bundle bundle -> {
         if (node == context.node() || !isCoordinatedHere(bundle)) {
           sites.receive(node, bundle);
@@ -277,12 +300,15 @@ public final class Engine {
       case Message.LinkWorks reply ->
           advance(reply.query(), coordinator -> coordinator.receive(node, reply));
       case Message.Report report -> {
-        Runnable apply =
-            () -> toCoordinator(node, report, origin -> origin.receive(node, report, bytes));
-        if (node == context.node() || !sites.defer(node, report, bytes, apply)) {
-          apply.run();
-        }
+        int entries = report.visited().stream().mapToInt(each -> each.entries().length()).sum();
+        applyInTurn(node, report, Math.max(bytes, entries), to -> to.receive(node, report, bytes));
       }
+      case VisitReply reply ->
+          applyInTurn(
+              node,
+              reply,
+              Math.max(bytes, reply.records().length()),
+              to -> to.receive(node, reply, bytes));
       case Message.Overloaded news ->
           toCoordinator(node, news, coordinator -> coordinator.starvedAt(node));
       case Message.LeaseDue due ->
@@ -292,6 +318,17 @@ public final class Engine {
           toCoordinator(node, fault, coordinator -> coordinator.receive(node, fault));
         }
       }
+    }
+  }
+
+  /**
+   * @param bytes what the message holds, which is more than its frame if that was compressed
+   */
+  private void applyInTurn(
+      int node, Message message, int bytes, Consumer<QueryCoordinator> action) {
+    Runnable apply = () -> toCoordinator(node, message, action);
+    if (node == context.node() || !sites.defer(node, message, bytes, apply)) {
+      apply.run();
     }
   }
 
@@ -403,7 +440,10 @@ public final class Engine {
         return 0;
       }
       byte[] frame =
-          codec.encode(message, message instanceof Message.Report && isOnAnotherHost(node));
+          codec.encode(
+              message,
+              (message instanceof Message.Report || message instanceof VisitReply)
+                  && isOnAnotherHost(node));
       piggybackBuffer.send(node, frame);
       return frame.length;
     }
@@ -446,8 +486,23 @@ public final class Engine {
     }
 
     @Override
-    public Beat beat() {
-      return beat;
+    public EngineLimits limits() {
+      return context.limits();
+    }
+
+    @Override
+    public Hints hints() {
+      return context.hints();
+    }
+
+    @Override
+    public void queryEnded(int node, long query) {
+      endedQueries.add(node, query);
+    }
+
+    @Override
+    public long[] takeEndedQueries(int node) {
+      return endedQueries.take(node);
     }
 
     @Override

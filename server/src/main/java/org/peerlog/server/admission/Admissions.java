@@ -23,6 +23,7 @@ import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.wire.BookingFrame;
+import org.peerlog.datalog.engine.wire.Codec;
 import org.peerlog.datalog.engine.wire.LoadNote;
 
 /**
@@ -61,6 +62,8 @@ public final class Admissions implements Queries {
    * queries for this long, that looks like their own work, so any crowd counts as load.
    */
   private static final long COLD_MILLIS = 60_000;
+
+  private static final long LONGEST_IDLE_WAIT_MILLIS = 1500;
 
   /** A query is quick if it takes under this share of its time. */
   private static final double QUICK_SHARE = 0.12;
@@ -115,6 +118,10 @@ public final class Admissions implements Queries {
 
   private final StartQueue unstarted;
   private final Long2ObjectMap<RunningQuery> running = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** They wait for a place here, and came before any keeper was known. */
+  private final List<Ticket> keeperless = new ArrayList<>();
+
   private long usedMillis;
   private long quickQueries;
   private volatile long loadedUntil = Long.MIN_VALUE;
@@ -205,7 +212,11 @@ public final class Admissions implements Queries {
     } else if (isColdAndBehind(query, now)) {
       ticket.refuse(Reason.COLD, now);
     } else {
-      ticket.book(keepers, isBystander, now);
+      ticket.book(
+          keepers, isBystander, forecast.isDrawing(query.deadline - query.askedAt, now), now);
+      if (keepers.isEmpty() && patience == 1 && !isBystander && ticket.isWaiting()) {
+        keeperless.add(ticket);
+      }
     }
   }
 
@@ -227,6 +238,7 @@ public final class Admissions implements Queries {
     update(
         now -> {
           book.setLinkFull(forecast.isOwnLinkSaidToBeFull());
+          keeperless.removeIf(each -> !each.isWaiting() || each.bookLate(bookings.keepers(now)));
           waiting.decideWaiting(now);
           bookings.giveUpWaiting(now);
           usedMillis += running.isEmpty() ? 0 : TICK_MILLIS;
@@ -235,9 +247,10 @@ public final class Admissions implements Queries {
           }
           boolean isLoaded = isLoaded(now);
           for (RunningQuery query : List.copyOf(running.values())) {
+            setSmall(query, query.provesSmall(now));
             review(query, isLoaded, now);
           }
-          unstarted.removeIf(query -> givesUp(query, now));
+          unstarted.removeIf(query -> givesUp(query, now) || startsOutOfTurn(query, now));
           needsTicks = running.size() + unstarted.size() + waiting.size() > 0 || bookings.hasNews();
         },
         /* mayNeedTicks= */ false);
@@ -325,8 +338,13 @@ public final class Admissions implements Queries {
 
   /** A query reports a queue only once it has got through, so silence shows little in a crowd. */
   private boolean isUnlikelyToBeQueued(RunningQuery query, long now) {
+    if (bookings.isAHubSlowToReply(now)) {
+      return false;
+    }
     boolean isColdAndBusy = usedMillis < COLD_MILLIS && book.hasBeenBusySince(query.askedAt);
-    boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy;
+    boolean cameInACrowd =
+        query.startedAt >= query.ticket().dueAt || book.ownOpen() > running.size();
+    boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy && !cameInACrowd;
     return isAlone
         ? now - query.startedAt >= 3 * TICK_MILLIS
         : now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now);
@@ -371,9 +389,15 @@ public final class Admissions implements Queries {
   private void release(RunningQuery query, boolean hasEnded, long now) {
     if (running.remove(query.id, query)) {
       unstarted.ended(query);
+      setSmall(query, false);
       query.ticket().release(hasEnded, now);
       waiting.decideWaiting(now);
     }
+  }
+
+  private static void setSmall(RunningQuery query, boolean isSmall) {
+    query.ticket().account.countSmall(Boolean.compare(isSmall, query.countsAsSmall));
+    query.countsAsSmall = isSmall;
   }
 
   synchronized void workedLong(RunningQuery query, long millis) {
@@ -417,6 +441,9 @@ public final class Admissions implements Queries {
       }
     }
     other.ownOffer.writeTo(frame);
+    if (other.owesReplySince == Neighbour.NEVER && Codec.isBundle(frame)) {
+      other.owesReplySince = now;
+    }
   }
 
   /**
@@ -496,6 +523,23 @@ public final class Admissions implements Queries {
     query.startedAt = now;
     running.put(query.id, query);
     decided.add(() -> query.admission.complete(query));
+  }
+
+  /**
+   * Those ahead of it are only waiting for other nodes, as in a loop, and it may have to as well.
+   */
+  private boolean startsOutOfTurn(RunningQuery query, long now) {
+    Account account = query.ticket().account;
+    boolean starts =
+        now - query.askedAt > LONGEST_IDLE_WAIT_MILLIS
+            && !book.areWorkersFull()
+            && account.cost.justEnded > book.workers
+            && !account.isFlooding()
+            && host.hasMemory();
+    if (starts) {
+      start(query, now);
+    }
+    return starts;
   }
 
   private void refuse(RunningQuery query, Reason reason) {

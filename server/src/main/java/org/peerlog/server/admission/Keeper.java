@@ -20,7 +20,9 @@ final class Keeper {
   private static final long GATHER_MILLIS = 200;
 
   /** A new count that has found no frame to ride on for this long gets one of its own. */
-  private static final long NEWS_MILLIS = 1500;
+  private static final long NEWS_MILLIS = 1000;
+
+  private static final int FEW_PLACES = 8;
 
   private record Asked(Ticket ticket, long claim) {}
 
@@ -65,6 +67,10 @@ final class Keeper {
 
   private boolean hasLatelyRefused(long now) {
     return now - WaitingList.OVERLOAD_MILLIS < refusedAt;
+  }
+
+  boolean holdsFewPlaces() {
+    return claimed + unasked.size() < FEW_PLACES;
   }
 
   boolean hasSparePlaceFor(Ticket ticket, long now) {
@@ -139,8 +145,13 @@ final class Keeper {
         refusedAt = now;
         pausedUntil = now + pauseMillis;
         told = claim == claims ? told - 1 : told;
-        release(false, now);
-        ticket.refuse(Reason.KEEPER_FULL, now);
+        if (ticket.isBesideAFlood()) { // Had that been known when it came, it would not have asked.
+          changed(now);
+          ticket.bookedBy(this, now);
+        } else {
+          release(false, now);
+          ticket.refuse(Reason.KEEPER_FULL, now);
+        }
       }
     }
   }

@@ -11,6 +11,7 @@ import org.peerlog.datalog.plan.Adornment;
 import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.disclosure.Guesses;
 import org.peerlog.supply.rules.TraceRules;
 
@@ -20,7 +21,7 @@ import org.peerlog.supply.rules.TraceRules;
  *
  * <p>Invariant: a number that came from a bill is neither counted nor refused. It is one that an
  * audit's walk has reached, that another member's rule has asked about in this query, or that is
- * among the origin's {@link BilledParts}.
+ * among the origin's {@link BilledParts}. So is a lot that is among the origin's inputs.
  */
 public final class SweepGuard implements BindingMeter {
   private static final int BILLED_BYTES = 32;
@@ -87,6 +88,11 @@ public final class SweepGuard implements BindingMeter {
   }
 
   @Override
+  public boolean mayCharge(Goal goal) {
+    return PartNumbers.isAskedByNumber(goal);
+  }
+
+  @Override
   public void noteCall(Goal goal, long inbox) {
     billedParts.noteCall(goal, inbox);
   }
@@ -98,7 +104,14 @@ public final class SweepGuard implements BindingMeter {
 
   @Override
   public boolean vouchesFor(Snapshot own, Peer maker, Goal goal, Row binding) {
-    return PartNumbers.isAskedByNumber(goal)
-        && billedParts.includes(own, binding.columns(0, 1), maker);
+    if (!PartNumbers.isAskedByNumber(goal)) {
+      return false;
+    }
+    if (TraceRules.lotColumn(goal.relation()) >= 0
+        && keyOf(goal, binding).values() instanceof Value[] key
+        && PartNumbers.namesALot(key)) {
+      return PartNumbers.hasUsed(own, key[0], maker.name(), key[1]);
+    }
+    return billedParts.includes(own, binding.columns(0, 1), maker);
   }
 }

@@ -42,6 +42,7 @@ import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Codec;
 import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
@@ -50,6 +51,7 @@ import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.compiler.Planner;
+import org.peerlog.datalog.release.Release;
 import org.peerlog.datalog.store.Generations;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.store.OpenQuery;
@@ -108,6 +110,8 @@ final class Peers {
   private final Map<Integer, Hints> hints = new HashMap<>();
   private boolean originLacksNewcomer;
   private final Map<Integer, Integer> busyPercents = new HashMap<>();
+
+  private int wireVersion = Release.CURRENT.wire().newest();
 
   private record Delivery(int to, Runnable action) {}
 
@@ -316,6 +320,12 @@ final class Peers {
 
   Hints hints(int node) {
     return requireNonNull(hints.get(node));
+  }
+
+  /** All a walk's calls then go to tables, and its entries come in reports. */
+  Peers withoutVisits() {
+    wireVersion = Visit.FIRST_WIRE_VERSION - 1;
+    return this;
   }
 
   /** Small batches may then travel by way of the origin. */
@@ -775,6 +785,11 @@ final class Peers {
     @Override
     public boolean isCongested(int other) {
       return isCongested.test(other);
+    }
+
+    @Override
+    public int wireVersion(int other) {
+      return wireVersion;
     }
 
     @Override

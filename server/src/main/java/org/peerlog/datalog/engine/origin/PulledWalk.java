@@ -10,15 +10,18 @@ import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.SizeLimits;
 
 /**
- * One attempt's part of a pulled walk, at the origin. It reads what sites report, makes rows of
- * their answers, and lists each new subgoal for a visit to its node. See journal/pulled-walks.md.
+ * One attempt's part of a pulled walk, at the origin. It reads the records of replies and what
+ * sites report, makes rows of their answers, and lists each new subgoal for a visit to its node.
+ * See journal/pulled-walks.md.
  *
  * <p>Invariant: any node that the walk has reached may name a subgoal, as it could by changing its
  * own facts. But only the node that the route gives for a peer can answer for it, or say that it
@@ -29,6 +32,14 @@ final class PulledWalk {
   private static final int MOST_EXPANSION = 16;
 
   private static final int FREE_EXPANSION_BYTES = 1 << 20;
+
+  /** A place's number, and a record's end, in lists that double. */
+  private static final int PLACE_BYTES = 8;
+
+  /** A call that had no record counts this much against its peer, and one that had counts 1 for. */
+  private static final int TABLED_CALL_WEIGHT = 2;
+
+  private static final int MOST_TABLED_WEIGHT = 4;
 
   private static final int NOT_ROUTED = Integer.MIN_VALUE;
 
@@ -49,10 +60,22 @@ final class PulledWalk {
   /** By peer, the last node that named a new subgoal there. */
   private final int[] callers;
 
-  private final EntryGroup group = new EntryGroup();
-  private final IntArrayList numbers = new IntArrayList(EntryGroup.SIZE);
-  private final Row binding = new Row();
-  private final Row answers = new Row();
+  /** By peer. Once many of its calls need tables, a visit first would only cost a round trip. */
+  private final byte[] tabledWeights;
+
+  private final MemoryAccount memory;
+
+  /** The subgoals of the reply that is being taken, by their places. */
+  private final IntArrayList places = new IntArrayList();
+
+  /** For each of its records, the place after that record's last call. */
+  private final IntArrayList endsOfCalls = new IntArrayList();
+
+  private int reservedPlaces;
+
+  /** How many more bytes its answers may be made into. */
+  private long allowance;
+
   private boolean isAbandoned;
 
   interface Listener {
@@ -60,7 +83,10 @@ final class PulledWalk {
     void batchForTables(byte[] batch);
 
     /** That subgoal is to go with the next visit to that node. */
-    void due(int node, Row subgoal, int number);
+    void due(int node, int number);
+
+    /** Those parts of the subgoal have no record, and are to go to that node's tables. */
+    void dueForTables(int node, int number, int parts);
 
     /** That node has called a peer of which neither copy may be used. */
     void unreachable(int caller, Peer peer);
@@ -82,8 +108,10 @@ final class PulledWalk {
     this.subgoals = subgoals;
     this.directory = directory;
     this.route = route;
+    this.memory = memory;
     nodes = new int[directory.peerIdLimit()];
     callers = new int[nodes.length];
+    tabledWeights = new byte[nodes.length];
     Arrays.fill(nodes, NOT_ROUTED);
     Arrays.fill(callers, route.originNode());
     this.rows = new WalkRows(start, memory, sent, listener::batchForTables);
@@ -109,25 +137,11 @@ final class PulledWalk {
     if (visited.tag() != start.tag()) {
       throw new MalformedException("a reply to a walk that was never begun");
     }
-    long allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * visited.entries().length();
+    allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * visited.entries().length();
     try {
-      var cursor = new WalkEntry(visited.entries(), start.shape().bindingWidth());
-      while (!isAbandoned && group.read(cursor) && findNodesOfGroup(sender)) {
-        numbers.clear();
-        for (int i = 0; i < group.size(); i++) {
-          subgoals.number(group.peer(i), group.binding(i, binding), numbers);
-        }
-        subgoals.finishNumbering(numbers);
-        for (int i = 0; i < group.size() && !isAbandoned; i++) {
-          if ((group.flags(i) & WalkEntry.ANSWERED) != 0) {
-            allowance -= rows.bytesOnceJoined(numbers.getInt(i), group.answers(i, answers));
-          }
-          if (allowance >= 0) {
-            take(sender, i);
-          } else {
-            isAbandoned = true;
-          }
-        }
+      var entry = new WalkEntry(visited.entries(), start.shape().bindingWidth());
+      while (!isAbandoned && entry.next() && findNodeOrAbandon(entry.peer(), sender)) {
+        takeEntry(sender, numberOf(entry.peer(), entry.binding()), entry);
       }
     } catch (MalformedException e) {
       rows.flush(); // The entries before it count as done.
@@ -137,17 +151,75 @@ final class PulledWalk {
   }
 
   /**
-   * Lists the subgoals that no site has in hand: those that an earlier attempt left, and those that
+   * Takes the reply to a visit. All its calls are wanted before any of its records counts as done.
+   *
+   * @param records a run of {@link RecordEntry}s
+   * @throws MalformedException if no honest node would have replied so
+   */
+  void take(int sender, SentCalls asked, Row records) {
+    if (records.length() == 0) {
+      throw new MalformedException("a reply that has run no call");
+    }
+    allowance = FREE_EXPANSION_BYTES + (long) MOST_EXPANSION * records.length();
+    try {
+      findPlaces(sender, asked, records);
+      for (int place = asked.size(); place < places.size(); place++) {
+        want(places.getInt(place), WalkSubgoals.BOTH);
+      }
+      takeRecords(sender, asked, records);
+    } catch (MalformedException e) {
+      rows.flush(); // The records before it count as done.
+      throw e;
+    }
+    rows.flush();
+  }
+
+  /** The reply to that visit has been lost. */
+  void callAgain(SentCalls asked) {
+    for (int place = 0; place < asked.size(); place++) {
+      subgoals.giveBack(asked.number(place), asked.parts(place));
+      listIfUntaken(callers[subgoals.peerOf(asked.number(place))], asked.number(place));
+    }
+  }
+
+  /** A path has led to this subgoal. Returns its number, or -1 if it is none of this walk's. */
+  int wantLink(int peer, Row binding) {
+    try {
+      binding.checkWidth(start.shape().bindingWidth());
+    } catch (MalformedException _) {
+      return -1;
+    }
+    if (!SizeLimits.fits(binding) || !findNodeOf(peer, route.originNode())) {
+      return -1;
+    }
+    int number = numberOf(peer, binding);
+    want(number, WalkSubgoals.BOTH);
+    rows.flush();
+    listIfUntaken(callers[peer], number);
+    return number;
+  }
+
+  /**
+   * Takes what its node has given for a link, as if that had been a visit's only call.
+   *
+   * @throws MalformedException if no honest node would have replied so
+   */
+  void takeLink(int number, Row records) {
+    var asked = new SentCalls(subgoals, 1);
+    asked.add(number, subgoals.take(number, WalkSubgoals.BOTH));
+    take(nodes[subgoals.peerOf(number)], asked, records);
+  }
+
+  /**
+   * Lists the subgoals that nobody has in hand: those that an earlier attempt left, and those that
    * a member says it has sent directly, and that never came.
    */
   void visitUntaken() {
     subgoals.forEachUntaken(
-        (subgoal, number) -> {
-          int peer = subgoal.reader().getInt();
+        number -> {
+          int peer = subgoals.peerOf(number);
           check(findNodeOf(peer, route.originNode()), "the peer of a subgoal has left");
-          if (subgoals.makeDue(number)) {
-            listForVisit(callerOf(peer), peer, subgoal, number);
-          }
+          listIfUntaken(callers[peer], number);
         });
   }
 
@@ -183,11 +255,8 @@ final class PulledWalk {
     return peer >= 0 && peer < callers.length ? callers[peer] : route.originNode();
   }
 
-  /** Abandons the walk if a peer is not in the directory. */
-  private boolean findNodesOfGroup(int sender) {
-    for (int i = 0; i < group.size(); i++) {
-      isAbandoned |= !findNodeOf(group.peer(i), sender);
-    }
+  private boolean findNodeOrAbandon(int peer, int caller) {
+    isAbandoned |= !findNodeOf(peer, caller);
     return !isAbandoned;
   }
 
@@ -204,50 +273,163 @@ final class PulledWalk {
     return true;
   }
 
-  /** The answers must be those of that entry of the group. */
-  private void take(int sender, int entry) {
-    int flags = group.flags(entry);
-    int peer = group.peer(entry);
-    int number = numbers.getInt(entry);
-    int done =
-        ((flags & WalkEntry.CALLED) != 0 ? WalkEntry.CALL : 0)
-            | ((flags & WalkEntry.ANSWERED) != 0 ? WalkEntry.OFFER : 0);
-    int wanted = (flags & WalkSubgoals.BOTH) | done;
-    boolean isKept = (flags & WalkEntry.KEPT) != 0;
-    if (needsEveryOwnRow
-        && (wanted & WalkEntry.OFFER) != 0
-        && !subgoals.isWanted(number, WalkEntry.OFFER)) {
-      rows.reached(number);
+  private int numberOf(int peer, Row binding) {
+    places.clear();
+    subgoals.number(peer, binding, places);
+    subgoals.finishNumbering(places);
+    return places.getInt(0);
+  }
+
+  private void findPlaces(int sender, SentCalls asked, Row records) {
+    places.clear();
+    endsOfCalls.clear();
+    for (int place = 0; place < asked.size(); place++) {
+      places.add(asked.number(place));
     }
-    subgoals.advance(number, wanted, 0, 0);
-    if (nodes[peer] == sender) {
-      if ((flags & WalkEntry.REFUSED) != 0) {
-        isAbandoned = true;
-        listener.refused(requireNonNull(directory.peer(peer)));
+    int end = asked.size();
+    var entry = new RecordEntry(records, start.shape().bindingWidth());
+    while (!isAbandoned && entry.next()) {
+      if (entry.place() >= end) {
+        throw new MalformedException("a record of a call that was never made");
       }
-      int taken = isKept ? wanted : done;
-      if ((done & WalkEntry.OFFER) != 0 && !subgoals.isDone(number, WalkEntry.OFFER)) {
-        if (!needsEveryOwnRow && answers.length() == 0) {
-          rows.reached(number);
+      while (entry.nextCall() && findNodeOrAbandon(entry.callee(), sender)) {
+        if (++end > reservedPlaces) {
+          memory.reserve(PLACE_BYTES * (2L * end - reservedPlaces));
+          reservedPlaces = 2 * end;
         }
-        if (!rows.answered(number, answers, numbers, 0, 0)) {
-          done &= ~WalkEntry.OFFER;
-        }
+        subgoals.number(entry.callee(), entry.binding(), places);
       }
-      subgoals.advance(number, wanted, taken, done);
+      endsOfCalls.add(end);
     }
-    if (!isKept && subgoals.makeDue(number)) {
-      listForVisit(sender, peer, group.subgoal(entry, binding), number);
+    subgoals.finishNumbering(places);
+  }
+
+  /** Goes through the reply's places, of which those with no entry are still to be called. */
+  private void takeRecords(int sender, SentCalls asked, Row records) {
+    var entry = new RecordEntry(records, start.shape().bindingWidth());
+    boolean hasEntry = entry.next();
+    int record = 0;
+    for (int place = 0; place < places.size() && !isAbandoned; place++) {
+      int number = places.getInt(place);
+      boolean wasAsked = place < asked.size();
+      int parts = wasAsked ? asked.parts(place) : WalkSubgoals.BOTH;
+      if (wasAsked) {
+        subgoals.giveBack(number, parts);
+      }
+      if (hasEntry && entry.place() == place) {
+        int firstCall = record == 0 ? asked.size() : endsOfCalls.getInt(record - 1);
+        takeRecord(sender, number, parts, entry, firstCall, endsOfCalls.getInt(record++));
+        hasEntry = entry.next();
+      }
+      listIfUntaken(wasAsked ? callers[subgoals.peerOf(number)] : sender, number);
     }
   }
 
-  private void listForVisit(int caller, int peer, Row subgoal, int number) {
+  /**
+   * @param parts those that were asked for
+   */
+  private void takeRecord(
+      int sender, int number, int parts, RecordEntry entry, int firstCall, int endOfCalls) {
+    if (nodes[subgoals.peerOf(number)] != sender) {
+      throw new MalformedException("a record of another node's peer");
+    }
+    if (entry.has(RecordEntry.REFUSED)) {
+      refuse(number);
+    } else if (entry.has(RecordEntry.FAILED)) {
+      var _ = subgoals.take(number, parts);
+    } else {
+      enter(number, entry.flags() & parts, entry.answers(), firstCall, endOfCalls);
+      int lacking = subgoals.take(number, parts);
+      if ((lacking & WalkEntry.CALL) != 0) {
+        weigh(subgoals.peerOf(number), TABLED_CALL_WEIGHT);
+      }
+      if (lacking != 0) {
+        listener.dueForTables(sender, number, lacking);
+      }
+    }
+  }
+
+  /** What a site has reported of one subgoal. */
+  private void takeEntry(int sender, int number, WalkEntry entry) {
+    int done =
+        (entry.has(WalkEntry.CALLED) ? WalkEntry.CALL : 0)
+            | (entry.has(WalkEntry.ANSWERED) ? WalkEntry.OFFER : 0);
+    int wanted = (entry.flags() & WalkSubgoals.BOTH) | done;
+    want(number, wanted);
+    if (nodes[entry.peer()] == sender) {
+      if (entry.has(WalkEntry.REFUSED)) {
+        refuse(number);
+      }
+      enter(number, done, entry.answers(), 0, 0);
+      if (entry.has(WalkEntry.KEPT)) {
+        var _ = subgoals.take(number, wanted);
+      }
+    }
+    if (!entry.has(WalkEntry.KEPT)) {
+      listIfUntaken(sender, number);
+    }
+  }
+
+  private void want(int number, int parts) {
+    if (needsEveryOwnRow
+        && (parts & WalkEntry.OFFER) != 0
+        && !subgoals.isWanted(number, WalkEntry.OFFER)) {
+      rows.reached(number);
+    }
+    subgoals.advance(number, parts, 0, 0);
+  }
+
+  /**
+   * The one place where a record enters the table. Its own node must have given it in this attempt,
+   * and all its calls must be wanted already.
+   *
+   * @param parts those that the record has
+   * @param firstCall until {@code endOfCalls}, the {@link #places} of its calls, if they are known
+   */
+  private void enter(int number, int parts, Row answers, int firstCall, int endOfCalls) {
+    if ((parts & WalkEntry.CALL) != 0) {
+      weigh(subgoals.peerOf(number), -1);
+    }
+    int done = parts;
+    if ((parts & WalkEntry.OFFER) != 0 && !subgoals.isDone(number, WalkEntry.OFFER)) {
+      allowance -= rows.bytesOnceJoined(number, answers);
+      if (allowance < 0) {
+        isAbandoned = true;
+        return;
+      }
+      if (!needsEveryOwnRow && answers.length() == 0) {
+        rows.reached(number);
+      }
+      if (!rows.answered(number, answers, places, firstCall, endOfCalls)) {
+        done &= ~WalkEntry.OFFER;
+      }
+    }
+    subgoals.advance(number, parts, parts, done);
+  }
+
+  private void weigh(int peer, int change) {
+    tabledWeights[peer] = (byte) Math.clamp(tabledWeights[peer] + change, 0, MOST_TABLED_WEIGHT);
+  }
+
+  private void refuse(int number) {
+    isAbandoned = true;
+    listener.refused(requireNonNull(directory.peer(subgoals.peerOf(number))));
+  }
+
+  /** Its peer's node must have been found. */
+  private void listIfUntaken(int caller, int number) {
+    if (!subgoals.makeDue(number)) {
+      return;
+    }
+    int peer = subgoals.peerOf(number);
     callers[peer] = caller;
     if (nodes[peer] == Route.NOWHERE) {
       var _ = subgoals.takeForVisit(number);
       listener.unreachable(caller, requireNonNull(directory.peer(peer)));
+    } else if (tabledWeights[peer] == MOST_TABLED_WEIGHT) {
+      listener.dueForTables(nodes[peer], number, subgoals.takeForVisit(number));
     } else {
-      listener.due(nodes[peer], subgoal, number);
+      listener.due(nodes[peer], number);
     }
   }
 }

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.Engine;
 import org.peerlog.datalog.engine.EngineHost;
-import org.peerlog.datalog.engine.origin.Beat;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.Message;
@@ -39,11 +38,18 @@ final class Worker implements EngineHost, Jobs.Job {
   /** A job must name some time for its next turn, even if it has nothing to do. */
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  private static final long LAZY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Stands for a node, as the source of the events that begin at this one. */
   private static final int HERE = -1;
 
+  /** See {@link EngineHost#passOnEnded}. */
+  interface Siblings {
+    long[] passOnEnded(Worker from, int origin, long[] queries, boolean canWait);
+  }
+
+  private final Siblings siblings;
   private final @Nullable Worker learner;
-  private final Beat beat;
   private final Links links;
   private final Engine engine;
   private final Admissions admissions;
@@ -56,6 +62,7 @@ final class Worker implements EngineHost, Jobs.Job {
   private volatile boolean running = true;
   private volatile @Nullable Heartbeat turn;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
+  private volatile long sleepsUntil = System.nanoTime();
   private long lastRoundNanos;
   private long awakeMeasuredAt = System.nanoTime();
   private long sleptNanos;
@@ -71,11 +78,12 @@ final class Worker implements EngineHost, Jobs.Job {
       Links links,
       Jobs jobs,
       Admissions admissions,
+      Siblings siblings,
       @Nullable Worker learner) {
+    this.siblings = siblings;
     this.admissions = admissions;
     this.monitor = admissions.newMonitor();
     this.learner = learner;
-    this.beat = learner == null ? new Beat() : learner.beat;
     this.links = links;
     this.engine = new Engine(context, this);
     this.waker = jobs.add("query-" + number, this);
@@ -93,6 +101,14 @@ final class Worker implements EngineHost, Jobs.Job {
   void submit(int node, Consumer<Engine> event) {
     news.separate(node);
     enqueue(node, event);
+  }
+
+  /** The same, but it does not wake a worker that will soon have a turn in any case. */
+  void submitLazily(int node, Consumer<Engine> event) {
+    events.add(node, event);
+    if (sleepsUntil - System.nanoTime() > LAZY_NANOS) {
+      waker.wake();
+    }
   }
 
   /** News of that node's link. */
@@ -175,7 +191,9 @@ final class Worker implements EngineHost, Jobs.Job {
     if (!isIdle) {
       return now;
     }
-    return Math.min(TimeUnit.MILLISECONDS.toNanos(engine.wakesAt()), now + LONGEST_SLEEP_NANOS);
+    sleepsUntil =
+        Math.min(TimeUnit.MILLISECONDS.toNanos(engine.wakesAt()), now + LONGEST_SLEEP_NANOS);
+    return events.isEmpty() ? sleepsUntil : now;
   }
 
   @Override
@@ -198,11 +216,6 @@ final class Worker implements EngineHost, Jobs.Job {
   }
 
   @Override
-  public Beat beat() {
-    return beat;
-  }
-
-  @Override
   public Links links() {
     return links;
   }
@@ -215,6 +228,11 @@ final class Worker implements EngineHost, Jobs.Job {
   @Override
   public void passToLearner(Message.Mapping steps) {
     requireNonNull(learner).submit(other -> other.learn(steps));
+  }
+
+  @Override
+  public long[] passOnEnded(int origin, long[] queries, boolean canWait) {
+    return siblings.passOnEnded(this, origin, queries, canWait);
   }
 
   /** Sockets and TLS take about as long as turns do, but a worker may also have its own thread. */
