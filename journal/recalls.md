@@ -25,3 +25,20 @@ The origin makes a graph of the records, marks edges with findings, and climbs f
 - **An untraced lot read all the part's inputs:** 18 million facts for 6,000 lots. The skip scan needed a tie between two indexes to go its way, and both lookups in one rule, since a stored relation is applied before a derived one.
 - **A derived relation had no proof.** Those that `why` cites now have one, and their private helpers are withheld.
 - **The random test found** that a member listed in `outside` hid that its buyer had not upgraded, which gave a needless `undeclared`.
+- **A buyer's own input lots counted as guesses** when it called their maker directly, and the maker traced none. The origin now vouches for them. A first test of this, with a supplier that exports by name, passed without the fix, so the test makes those calls itself.
+
+## What it costs
+
+One graph of 100,000 parts in four tiers, with three lines for each assembly, was loaded twice: as part numbers, and as lots of 200 part numbers with 25,000 serial numbers shipped. Two nodes on four cores of a busy machine; one run, asked five times in turn. The rows were counted, and not checked against a model.
+
+| form | first time | the last three | CPU, the last three | facts read |
+|---|---|---|---|---|
+| `portfolio` | 3.5 s | 0.55 to 0.76 s | 0.66 to 0.81 s | 676,000 |
+| `screen` | 2.7 s | 0.92 to 1.03 s | 1.03 to 1.06 s | 526,000 |
+| `recalls` | 11.1 s | 0.97 to 1.09 s | 1.08 to 1.23 s | 2,016,000 |
+
+The goal is 1.5 times a portfolio. With records in the cache both are about there, at 1.4 and 1.6 by CPU. **A first recall misses it,** at three times, even though the portfolio came first and paid for the warm-up.
+The cause is not measured. Our guess is that a part's lots are too many for the hash index, so that each lot takes four seeks in RocksDB, and that the rules work out its inputs three times.
+Keelworks has no lots or declarations yet, and nothing was timed at 100,000 serial numbers.
+
+A planted bug, by which a buyer's notice did not count, failed 4 of the first 30 random consortia.

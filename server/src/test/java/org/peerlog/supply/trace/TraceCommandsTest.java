@@ -47,8 +47,7 @@ class TraceCommandsTest {
   @BeforeAll
   static void found(@TempDir Path root) throws Exception {
     cluster =
-        new InProcessCluster(
-            root, List.of("acme", "mill", "elder", "nosy", "big", "wide", "shy", "bulk"));
+        new InProcessCluster(root, List.of("acme", "mill", "elder", "nosy", "big", "wide", "bulk"));
   }
 
   @AfterAll
@@ -264,21 +263,17 @@ class TraceCommandsTest {
     cluster.run("nosy", "recalls").expect(0);
   }
 
-  /** A supplier that exports by name makes the query start over with direct calls. */
+  /** These are the calls that a recall makes if it must start over without its walk. */
   @Test
   void theLotsThatABuyerHasUsedAreNoGuessesEvenIfTheirMakerTracesNone() throws IOException {
-    PeerClient shy = cluster.owner("shy");
-    shy.installRules(
-        StandardRules.text()
-            .replace(".export source, component,", ".export source, component to bulk.\n.export"));
-    shy.write(new Changes().add("part", "CLIP").add("raw", "CLIP"));
-    var made = new Changes().add("part", "VAN").add("bom", "VAN", "CLIP", "shy", 1);
+    var made = new Changes().add("part", "VAN");
     for (int i = 0; i < 2 * GuessBudgets.MISSES_A_DAY + 400; i++) {
       made.add("lot_input", "VAN", "V-" + i, "ORE", "mill", (i % 2 == 0 ? "PIT-" : "pit-") + i);
     }
     cluster.owner("bulk").installRules(StandardRules.text());
     cluster.owner("bulk").write(made);
-    cluster.run("bulk", "recalls").expect(0);
+    String calls = "?- lot_input(_, _, P, M, W), L = upper(W), form__holds@M(P, L, _, _, _).";
+    assertThat(cluster.owner("bulk").ask(calls).requireComplete().missing()).isEmpty();
   }
 
   @Test
