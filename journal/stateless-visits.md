@@ -5,7 +5,7 @@
 ## The problem
 
 At 0.3.0 each node that an audit reached opened a site: tables, an outbox, a lease and a place in the origin's ledger, to be ended by a `Finish`.
-Nearly all of them only copied records. A visit cost 290 µs of CPU at both ends, and a cold audit at 400 nodes took about 1,300 frames, against a floor of 250.
+Nearly all of them only copied records. A visit cost 290 µs of CPU, its two ends together, and a cold audit at 400 nodes took about 1,300 frames, against a floor of 250.
 A walk's calls could also travel in three ways: pulled, directly from site to site, or as starts of a path.
 
 ## What we built
@@ -29,7 +29,31 @@ The node never learns whether the origin had the ticket, so it logs them as take
 
 ## What each change gave
 
-@@FIGURES
+**The answering nodes' CPU.** `EngineBenchmark`, patched to ask one audit at a time and to time every engine but the origin's: 400 peers, 5 million facts, no certifiers, no paths, and warm caches.
+An audit had 3,770 rows. The seed was 31, which nothing was tuned on. The commits ran in turn on a quiet machine, three times each. There are no sockets in these figures.
+
+| µs an audit | b35ece41 | dbf31255 |
+|---|---|---|
+| 200 nodes; 330 and 322 visits | 6,118; 6,119; 5,289 | 4,704; 3,735; 4,002 |
+| 12 nodes; 59 and 56 visits | 2,206; 2,007; 2,246 | 1,719; 1,622; 1,572 |
+| a visit, fitted from the medians | 14 | 9 |
+| a row, fitted so, with the opening of its peer | 0.36 | 0.30 |
+| the whole thread at 200 nodes, with the origin and the benchmark's own loop | 10,680; 10,510; 9,430 | 10,150; 8,480; 9,210 |
+| bytes sent, at 200 nodes | 244,000 | 208,000 |
+
+So the node's own work for a visit was a twentieth of the 290 µs, and is a third less now. The rest is at the origin, and in sockets, TLS and waking. **We did not measure a whole visit on real nodes again, and nothing here suggests that it has reached 100 µs.**
+The larger gain is in frames. On a busy machine, runs of the same benchmark showed anything from a gain of 30% to a loss of 12%.
+
+| by itself | gain |
+|---|---|
+| No site, report or `Finish` | 1,292 frames to 810 at 400 nodes, by [the origin's count](visits-at-the-origin.md) |
+| A check brings its records | 810 to 772 |
+| A thread's visits share their buffers | 2,836 kB allocated for an audit on 12 nodes to 2,409, with the counts of packs that came in beside it |
+| Days in place of the day | Not timed. Twenty days of one dated rule cost three misses in place of twenty |
+
+Certifiers still cost a site at the maker and at the certifier: 1,209 frames against 903, and a p99 of 575 ms against 484, in `RelayBenchmark` at 100 audits a second before checks brought records.
+
+The node's half is 1,400 lines longer than it was, because tables keep their sites, reports and paths beside the visits.
 
 ## Options that we rejected
 
