@@ -205,7 +205,7 @@ final class WaitingList {
   /** If such queries run long and none ends, the many that follow them may need any time. */
   private boolean isPriceInDoubt(Account account, long now) {
     return account.shape.fruitlessMillis > FRUITLESS_MILLIS
-        && (waiting.size() > firstPlaces || now < lastRefusalCountsUntil);
+        && (waiting.size() > 2 * firstPlaces || now < lastRefusalCountsUntil);
   }
 
   private double millisAtWorst(Account account, int more) {
@@ -231,9 +231,9 @@ final class WaitingList {
         && millisAtWorst(account, 0) > MOST_SHARE * (request.deadline - now) / account.patience;
   }
 
-  /** One or two requests are no rate of arrival. */
+  /** A few requests may come together by chance, and are no rate of arrival. */
   private boolean isOverloadComing(double millisLeft, long now) {
-    return waiting.size() > firstPlaces + 1
+    return waiting.size() > 4 * firstPlaces
         && comingMillis(now) > STANDING_SHARE * millisLeft
         && demandMillis(now) > MOST_SHARE * millisLeft;
   }
