@@ -231,7 +231,7 @@ class AuditModelTest {
   private static Audit audit(List<Part> parts, MemoryAccount memory) {
     var query =
         new EvidenceQuery("", "", "Part", "Maker", parts.getFirst().name, "", null, null, null);
-    var audit = new Audit(new Judgement(query, ORIGIN, Dates.TODAY, _ -> false, memory), memory);
+    var audit = new Audit(new Judgement(query, ORIGIN, Dates.TODAY, _ -> true, memory), memory);
     Value accepted = Value.of(EvidenceQuery.ACCEPTED);
     audit.add(Row.of(accepted, BLANK, BLANK, BLANK, BLANK, Value.of(1), Value.of("AS9100")));
     return audit;

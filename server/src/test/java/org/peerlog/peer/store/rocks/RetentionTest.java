@@ -143,11 +143,12 @@ class RetentionTest {
       if (version == 150) {
         reopen();
       }
-      long newest = version;
-      long asked = Math.max(2, newest - random.nextInt(random.nextBoolean() ? 3 : 200));
-      assertThat(((Reading.Ready) store.snapshot(asked, newest)).snapshot().servedMillis())
-          .as("version %d at %d", asked, newest)
-          .isEqualTo(expected.get(asked));
+      for (int back : new int[] {0, 1, random.nextInt(200)}) {
+        long asked = Math.max(2, version - back);
+        assertThat(((Reading.Ready) store.snapshot(asked, version)).snapshot().servedMillis())
+            .as("version %d at %d", asked, version)
+            .isEqualTo(expected.get(asked));
+      }
     }
   }
 
