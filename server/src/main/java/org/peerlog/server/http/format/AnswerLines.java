@@ -41,6 +41,8 @@ public final class AnswerLines {
   private static final byte[] FIRST_ROW_OF_DOCUMENT = "[".getBytes(US_ASCII);
   private static final byte[] DATE = "{\"date\":\"0000-00-00\"},".getBytes(US_ASCII);
   private static final int DATE_OFFSET = 9;
+  private static final byte[] TIME = "0000-00-00T00:00:00Z".getBytes(US_ASCII);
+  private static final int SECONDS_A_DAY = 86_400;
   private static final short END_OF_TEXT = ',' << Byte.SIZE | '"';
   private static final byte[] END_OF_ROWS = "]}\n".getBytes(US_ASCII);
 
@@ -325,10 +327,27 @@ public final class AnswerLines {
     for (var peer : work.entrySet()) {
       long seconds = peer.getValue().writtenSeconds();
       if (seconds > 0) {
-        json.writeStringField(peer.getKey(), Instant.ofEpochSecond(seconds).toString());
+        json.writeFieldName(peer.getKey());
+        time(seconds);
       }
     }
     json.writeEndObject();
+  }
+
+  /** As {@link Instant#toString} gives it, which is slow for a verdict with hundreds. */
+  private void time(long seconds) throws IOException {
+    if (!(Date.ofEpochDay(seconds / SECONDS_A_DAY) instanceof Date day)) {
+      json.writeString(Instant.ofEpochSecond(seconds).toString());
+      return;
+    }
+    byte[] text = TIME.clone();
+    Date.write(day.epochDay(), text, 0);
+    int rest = (int) (seconds % SECONDS_A_DAY);
+    for (int at = TIME.length - 3; rest > 0; at -= 3, rest /= 60) {
+      text[at] = (byte) ('0' + rest % 60 / 10);
+      text[at + 1] = (byte) ('0' + rest % 10);
+    }
+    json.writeRawUTF8String(text, 0, text.length);
   }
 
   private void stats(Verdict.Stats stats) throws IOException {

@@ -6,15 +6,42 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
 
 class AnswerLinesTest {
   private final ObjectMapper json = new ObjectMapper();
+
+  @Test
+  void aTimeOfWritingIsAsJavaWritesIt() throws IOException {
+    Map<String, Verdict.Work> work = new HashMap<>();
+    LongStream.concat(
+            LongStream.of(1, 59, 60, 86_399, 86_400, 253_402_300_799L, 253_402_300_800L),
+            new SplittableRandom(1).longs(2000, 1, 300_000_000_000L))
+        .forEach(seconds -> work.put("" + seconds, new Verdict.Work(0, 0, seconds, 0)));
+    var lines = new AnswerLines(List.of(), true);
+    lines.showTimes();
+
+    var verdict = new Verdict(List.of(), Map.of(), Verdict.EMPTY.stats(), work);
+    ByteBuffer body = lines.finish(verdict, Dates.TODAY, null, false, null);
+
+    JsonNode times = json.readTree(body.array(), 0, body.limit()).get("written_at");
+    work.forEach(
+        (peer, done) ->
+            assertThat(times.path(peer).asText())
+                .isEqualTo(Instant.ofEpochSecond(done.writtenSeconds()).toString()));
+  }
 
   @Test
   void everyByteAtEveryPlaceOfATextIsReadBackAsItWas() throws IOException {
