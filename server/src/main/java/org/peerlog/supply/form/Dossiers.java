@@ -202,12 +202,17 @@ final class Dossiers extends PartRows {
     return row.columns(column, 1).reader().getValue();
   }
 
+  /** Whether its maker has given a dossier that has only the evidence. */
+  boolean isSparse(int part) {
+    return sparse.get(part);
+  }
+
   boolean isRoot(int part) {
     return rootParts.get(part);
   }
 
   /** Whether the part is one of the query's many roots, and of that kind. */
   boolean isRoot(int part, Value kind) {
-    return roots.size() > 0 && roots.find(part, Row.of(kind)) >= 0;
+    return isRoot(part) && roots.find(part, Row.of(kind)) >= 0;
   }
 }
