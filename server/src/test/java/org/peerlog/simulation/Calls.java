@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.RecordEntries;
 import org.peerlog.datalog.engine.WalkEntries;
 import org.peerlog.datalog.engine.wire.Batch;
 import org.peerlog.datalog.engine.wire.BatchReader;
@@ -18,6 +19,8 @@ import org.peerlog.datalog.engine.wire.CallHeaders;
 import org.peerlog.datalog.engine.wire.Inquiry;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.value.MalformedException;
@@ -39,8 +42,17 @@ final class Calls {
   void sent(int from, Message message) {
     switch (message) {
       case Message.Work work -> note(work, work.id(), from, calleesIn(work.batch()));
-      case Message.Visit visit ->
+      case Message.TableCalls visit ->
           note(visit, visit.id(), from, peersIn(WalkEntries.read(visit.calls())));
+      case Visit visit -> note(visit, 0, from, peersIn(WalkEntries.read(visit.calls())));
+      case VisitReply reply ->
+          note(
+              reply,
+              0,
+              from,
+              RecordEntries.read(reply.records()).stream()
+                  .flatMap(entry -> entry.calls().stream().map(RecordEntries.Call::peer))
+                  .collect(Collectors.toSet()));
       case Message.Report report -> {
         note(report, 0, from, calleesIn(report.batch()));
         report
@@ -54,7 +66,9 @@ final class Calls {
 
   /** An open call of the origin's own site may wait for its round until the deadline. */
   void sentToSelf(int node, Message message) {
-    if (message instanceof Message.Report report) {
+    if (message instanceof Message.OfVisit) {
+      sent(node, message);
+    } else if (message instanceof Message.Report report) {
       report
           .visited()
           .forEach(each -> note(report, 0, node, peersIn(WalkEntries.read(each.entries()))));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.Engine;
@@ -18,6 +19,7 @@ import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.plan.compiler.Planner;
@@ -45,6 +47,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   /** How busy it takes itself to be, since work takes no time here. */
   IntSupplier busyPercent = () -> 0;
+
+  /** The nodes that it takes to be of a release without visits. That may change at any time. */
+  IntPredicate isOlder = _ -> false;
 
   boolean isBeingAsked;
   long crashedAt = Long.MIN_VALUE;
@@ -280,7 +285,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   }
 
   boolean isEmpty() {
-    return footprint().equals(NOTHING) && memory.heldBytes() == 0;
+    return hasNoTables() && memory.heldBytes() == 0;
+  }
+
+  boolean hasNoTables() {
+    return footprint().equals(NOTHING);
   }
 
   /** It then looks for writes every second. */
@@ -353,6 +362,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   @Override
   public boolean isCongested(int node) {
     return network.link(id, node).congestions > 0;
+  }
+
+  @Override
+  public int wireVersion(int node) {
+    return isOlder.test(node) ? Visit.FIRST_WIRE_VERSION - 1 : Links.super.wireVersion(node);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine;
 
-import org.peerlog.datalog.engine.origin.Beat;
 import org.peerlog.datalog.engine.schedule.WorkerClocks;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.transport.Links;
@@ -9,11 +8,6 @@ import org.peerlog.datalog.transport.Links;
 public interface EngineHost extends WorkerClocks {
   /** The engine never flushes them; the host does. */
   Links links();
-
-  /** Asked once. All of a node's engines should be given the same. */
-  default Beat beat() {
-    return new Beat();
-  }
 
   /** Sees each frame as it leaves. */
   default void sending(int node, byte[] frame) {}
@@ -36,6 +30,16 @@ public interface EngineHost extends WorkerClocks {
 
   /** For the others: has that engine {@link Engine#learn} what a query here has asked for. */
   default void passToLearner(Message.Mapping steps) {}
+
+  /**
+   * Passes each of these to {@link Engine#queriesEnded} of the engine that gets its frames, but for
+   * this engine's own, which it returns.
+   *
+   * @param canWait whether the others may hear of it at their next turn
+   */
+  default long[] passOnEnded(int origin, long[] queries, boolean canWait) {
+    return queries;
+  }
 
   /** {@link Engine#hasWork} has become true without an event. Any thread may call. */
   default void wake() {}

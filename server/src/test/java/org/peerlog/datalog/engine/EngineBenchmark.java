@@ -186,7 +186,7 @@ public final class EngineBenchmark implements Snapshots {
         query,
         Map.of(),
         Dates.TODAY,
-        Duration.ofHours(1));
+        Duration.ofSeconds(100));
   }
 
   private Runnable asking(Ask ask) {

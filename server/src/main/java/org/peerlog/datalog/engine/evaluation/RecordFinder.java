@@ -17,13 +17,14 @@ import org.peerlog.datalog.value.Value;
  *
  * <p>Invariant: as for the {@link Evaluator}, a remembered record is used only if it would be made
  * the same now. What other peers have told this one is part of its key, so it rests on no snapshot
- * but this peer's.
+ * but this peer's. The day is not: an entry has the {@link Days} on which it holds.
  */
 public final class RecordFinder {
   /** Each subgoal earns so much fuel for attempts that end in the tables all the same. */
   private static final int WASTE_PER_SUBGOAL = 64;
 
   private static final int FREE_FAILURES = 4;
+  private static final int USUAL_ANSWER_BYTES = 160;
 
   final PeerContext peer;
   private final Workspace workspace;
@@ -54,17 +55,14 @@ public final class RecordFinder {
     workspace = peer.query.workspace;
     fuelToWaste = (long) FREE_FAILURES * peer.query.limits.inlineFuel();
     long generation = peer.snapshot.generation();
-    long day = peer.query.today.epochDay();
-    var key = new ByteWriter(32).putByte(Workspace.RECORD).putVarint(day);
+    var key = new ByteWriter(32).putByte(Workspace.RECORD);
     key.putVarint(generation >>> Integer.SIZE).putVarint(generation & 0xFFFF_FFFFL);
     key.putVarint(walked == null ? 0 : walked.serial());
     key.putVarint(second == null ? 0 : second.serial());
     Row projection = toSecond == null ? Row.EMPTY : toSecond.encoded();
     keyStart = key.putRow(projection).toArray();
     long plans = (long) shapeOf(walked) << Integer.SIZE ^ shapeOf(second);
-    seed =
-        projection.hash(
-            HashCommon.mix(HashCommon.mix(workspace.cache.seed() + generation) + day) + plans);
+    seed = projection.hash(HashCommon.mix(workspace.cache.seed() + generation) + plans);
   }
 
   private static int shapeOf(@Nullable Plan plan) {
@@ -92,11 +90,20 @@ public final class RecordFinder {
         && in.getByte() == wanted
         && in.getRow(workspace.view).equals(binding)
         && in.getRow(workspace.view).equals(told)
+        && Days.include(peer.query.today, in)
         && Basis.holdsAt(peer, in)) {
       workspace.countHit();
       return workspace.record.read(in, workspace.entry.array(), 0);
     }
     return null;
+  }
+
+  /** From the cache if it is there, without a prefetch. */
+  public SubgoalRecord find(int wanted, Row binding, Row told) {
+    long hash = hash(wanted, binding);
+    return remembered(wanted, binding, hash, told) instanceof SubgoalRecord known
+        ? known
+        : make(wanted, binding, hash, told);
   }
 
   /** Works a record out, and remembers it. */
@@ -120,6 +127,7 @@ public final class RecordFinder {
     if (usage.isRepeatable
         && binding.length() + told.length() + body.size() < ExpansionCache.LARGEST_ENTRY_BYTES) {
       ByteWriter entry = workspace.newEntry(keyStart).putByte(wanted).putRow(binding).putRow(told);
+      usage.days.writeTo(entry);
       workspace.cache.put(
           placeOf(hash, told),
           Basis.write(usage, peer.snapshot.version(), binding, entry).putRaw(body.asRow()));
@@ -153,9 +161,14 @@ public final class RecordFinder {
         Page answers = solver.answers(second, peer.frameFor(second, secondBinding(values)));
         needed = solver.neededCall();
         if (needed == null) {
+          Row encoded = encode(answers, second.answerWidth());
           body.putByte(contents | SubgoalRecord.HAS_ANSWERS).putVarint(answers.rows());
-          encode(answers, second.answerWidth(), body);
-          body.putRaw(calls.asRow());
+          int start = body.beginRow();
+          if (PackedRows.of(second.goal()) instanceof PackedRows packed) {
+            packed.writeCounts(encoded, body);
+          }
+          body.endRow(start);
+          body.putRow(encoded).putRaw(calls.asRow());
           return;
         }
       } catch (InlineCall.Abandoned _) {
@@ -166,7 +179,7 @@ public final class RecordFinder {
     }
     usage.factsRead = factsOfCalls;
     body.putByte(needed == null ? contents : contents | SubgoalRecord.NEEDS_CALL).putVarint(0);
-    body.putRow(needed == null ? Row.EMPTY : needed).putRaw(calls.asRow());
+    body.putRow(Row.EMPTY).putRow(needed == null ? Row.EMPTY : needed).putRaw(calls.asRow());
   }
 
   private static long placeOf(long hash, Row told) {
@@ -180,18 +193,18 @@ public final class RecordFinder {
     return toSecond.apply(Row.of(binding).concat(Row.of(peer.name())), new Row()).values();
   }
 
-  private static void encode(Page answers, int width, ByteWriter out) {
-    int start = out.beginRow();
+  private static Row encode(Page answers, int width) {
+    var out = new ByteWriter(USUAL_ANSWER_BYTES);
     for (int row = 0; row < answers.rows(); row++) {
       int rowStart = out.beginRow();
       for (int i = row * width; i < (row + 1) * width; i++) {
         out.putValue(answers.cells()[i]);
       }
       out.endRow(rowStart);
-      if (out.size() - start > SubgoalRecord.MOST_PART_BYTES) {
+      if (out.size() > SubgoalRecord.MOST_PART_BYTES) {
         throw new InlineCall.Abandoned();
       }
     }
-    out.endRow(start);
+    return out.asRow();
   }
 }

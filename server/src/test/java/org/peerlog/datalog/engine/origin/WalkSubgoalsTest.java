@@ -55,7 +55,7 @@ class WalkSubgoalsTest {
       assertThat(subgoals.startAttempt(SHAPE, 1, keys, DIRECTORY)).isTrue();
       Map<Row, Integer> visited = new HashMap<>();
       subgoals.forEachUntaken(
-          (subgoal, each) -> visited.put(subgoal.copy(), subgoals.takeForVisit(each)));
+          each -> visited.put(subgoals.subgoal(each).copy(), subgoals.takeForVisit(each)));
 
       assertThat(visited.equals(undone)).isTrue();
       assertThat(subgoals.hasUntaken()).isFalse();

@@ -120,13 +120,13 @@ class LinkHostTest {
         new QueryContext(DIRECTORY, peer, Dates.TODAY, EngineLimits.usual(0), memory, workspace);
     Program program = Program.parse(rules);
     var at = new PeerContext(query, peer, new RulesOnly(program), Planner.of(program), _ -> {});
-    var _ = host.reply(new SitePaths.Check(SCOPE, link.name()), NONCE, link, at);
+    var _ =
+        host.reply(
+            new SitePaths.Check(SCOPE, link.name()), NONCE, link, at, SitePaths.RecordSource.NONE);
 
     List<byte[]> locked = new ArrayList<>();
     host.takeReplies(
-        NONCE,
-        (letter, _) ->
-            ((PathLetter.Replies) letter).replies().forEach(each -> locked.add(each.locked())));
+        NONCE, (letter, _) -> letter.replies().forEach(each -> locked.add(each.locked())));
     return locked;
   }
 
