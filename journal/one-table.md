@@ -41,7 +41,7 @@ So these are shares of a profile, from builds that ran side by side where they s
 | the plain query, before (c) | 13.8 | | 2.5 | 1,542 |
 | the plain query, by numbers (c) | 13.1 | | 3.7 | 1,420 |
 
-**In all, a row is no cheaper at the origin.** Paging costs what the other changes gain, and a record brings the calls that stay on its node, which a site used to keep to itself.
+**In this loop, a row is no cheaper at the origin,** and on real nodes, below, only by about a sixth. Paging costs what the other changes gain, and a record brings the calls that stay on its node, which a site used to keep to itself.
 Lines fell from 3.1% to 1.4%, and the counts of packs were 2.3 to 4.8%. What the table gives is size: no object for a part, and no second copy of a row.
 
 In (b), when the machine was quietest, a whole row took 1.6 µs in one process, and the origin 0.6 of it. Our floor for the origin is 0.2: three searches, 100 bytes read, and 130 written.
@@ -70,6 +70,20 @@ With that mended, `tools/compare` gave these two turns, on a new seed, with 10 m
 | small audits | 1,045, 1,470 | 10,631, 10,853 |
 
 **The goal of twice Neo4j's rate is missed, and so is 0.2.0's 0.67.** The form costs 1.3 times the plain query, with the writes counted in both.
+
+To see whether this round had caused that, its first commit ran beside a later one, with B2440 mended in both. Each had twelve nodes on twelve cores of one machine, and slowed the other. No answer was wrong.
+
+| audits a second, two turns | b35ece41 | with visits, probes, cheaper writes and this table |
+|---|---|---|
+| the form | 145, 118 | 269, 256 |
+| the plain query | 150, 153 | 315, 399 |
+| no writes | 349, 373 | 483, 414 |
+| small audits | 416, 662 | 1,279, 1,311 |
+| one longer trial, profiled: µs a row in all | 20.5 | 9.9 |
+| of that, taking records; judging; writing the answer | 1.3; 0.5; 0.4 | 1.1; 0.3; 0.4 |
+
+So the fall came before this round. The profile is now flat: visits take 20%, the origin's records 12, replication 11, sockets 8, HTTP 8, and no other step more than 5.
+Taking a record costs three times as much there as in one process. We suspect the cache that all the cores share, and have not shown it.
 
 ## Rejected
 

@@ -36,7 +36,8 @@ class AnswerLinesTest {
     var verdict = new Verdict(List.of(), Map.of(), Verdict.EMPTY.stats(), work);
     ByteBuffer body = lines.finish(verdict, Dates.TODAY, null, false, null);
 
-    JsonNode times = json.readTree(body.array(), 0, body.limit()).get("written_at");
+    JsonNode times =
+        json.readTree(body.array(), body.arrayOffset(), body.limit()).get("written_at");
     work.forEach(
         (peer, done) ->
             assertThat(times.path(peer).asText())
