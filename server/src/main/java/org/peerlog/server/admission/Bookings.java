@@ -22,9 +22,14 @@ final class Bookings {
   private static final long FIRST_CHOICE_MILLIS = 20;
 
   /** So few are all fairly busy at a light load, and each asks enough to learn its hubs soon. */
-  private static final int FEW_NODES = 48;
+  static final int FEW_NODES = 48;
 
   private static final int BUSY_PERCENT = 30;
+
+  private static final long SLOW_REPLY_MILLIS = 60;
+
+  /** Some visits need none. */
+  private static final long NO_REPLY_MILLIS = 5000;
 
   private final int here;
   private final Book book;
@@ -173,6 +178,13 @@ final class Bookings {
     return host.nodes() > FEW_NODES
         && busy.getCount() > FEW_NODES / 3
         && busy.getAverage() > BUSY_PERCENT;
+  }
+
+  /** A hub that has just filled can say so only once it gets round to this origin's visit. */
+  boolean isAHubSlowToReply(long now) {
+    return keepers(now).stream()
+        .mapToLong(keeper -> keeper.neighbour.owesReplySince)
+        .anyMatch(since -> since < now - SLOW_REPLY_MILLIS && since > now - NO_REPLY_MILLIS);
   }
 
   boolean isAnyNodeSilent() {
