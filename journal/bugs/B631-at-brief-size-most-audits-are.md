@@ -4,7 +4,7 @@
 - Promises: P103
 - Tests: none
 - Kind: overload
-- Symptom: At the brief's size, most audits are refused and no portfolio ends.
+- Symptom: At the brief's size, audits beyond about 250 a second are refused, and all members' portfolios at once do not end in 15 minutes.
 
 ## How it showed
 
@@ -15,3 +15,5 @@ Not yet shown. On 400 machines, 200 audits a second were served, half of 2,000 a
 ## Cause
 
 Each round of a pulled walk waits for its slowest node, and under 40% of loops were learnt. Partial fix: rounds with no barrier, learning loops at load time, and staggered portfolios. It has no bug file.
+
+Probes and stateless visits have since mended 200 audits a second. [Where the time goes](../where-the-time-goes.md) says what is left.
