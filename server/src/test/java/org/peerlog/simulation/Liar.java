@@ -119,6 +119,7 @@ final class Liar {
     static final List<Lie> ABOUT_CONSULTS = List.of(REPLY_TO_CONSULT, CONSULT_FIRST);
     static final List<Lie> WITH_PATHS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, OWN_LINKS));
     static final List<Lie> IN_WALKS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, BREAK_SITE));
+    static final List<Lie> ABOUT_WALKS = List.copyOf(EnumSet.range(SPEAK_FOR_A_VISIT, VISIT));
     static final List<Lie> WITHOUT_PATHS = List.copyOf(EnumSet.range(POSE_AS_ORIGIN, BREAK_SITE));
     static final List<Lie> ABOUT_PATHS = List.copyOf(EnumSet.range(HINT, OWN_LINKS));
   }
@@ -133,8 +134,8 @@ final class Liar {
     @Nullable Long enginesSite;
     int[] waiting = {};
 
-    /** By id, how many calls each visit to it had. */
-    final Map<Integer, Integer> callsOfVisits = new HashMap<>();
+    /** By id, the visits to it. */
+    final Map<Integer, Visit> visits = new HashMap<>();
 
     /** For each report that it has sent, the number of its engine's last report by then. */
     final List<Integer> enginesReports = new ArrayList<>();
@@ -177,8 +178,9 @@ final class Liar {
     ownPeer = own.id();
     node = dice.chance(0.5) ? own.primary() : own.replica();
     boolean prefersPaths = choices.contains(Lie.WALK) && dice.chance(0.75);
+    List<Lie> others = choices.equals(Lie.IN_WALKS) && dice.chance(0.5) ? Lie.ABOUT_WALKS : choices;
     lies =
-        dice.shuffled(prefersPaths ? Lie.ABOUT_PATHS : choices)
+        dice.shuffled(prefersPaths ? Lie.ABOUT_PATHS : others)
             .subList(0, Math.min(choices.size(), dice.pick(1, 1, 1, 2, 4)));
     eagerness = dice.pick(10, 40, 100) / 100.0;
     liesPerQuery = dice.pick(1, 1, 3, 10);
@@ -261,7 +263,7 @@ final class Liar {
     } else if (message instanceof Message.TableCalls visit) {
       overhear(new Overheard(known, message, from, to, visit.id()), asBatch(known, visit));
     } else if (message instanceof Visit visit && to == node) {
-      known.callsOfVisits.put(visit.id(), WalkEntries.read(visit.calls()).size());
+      known.visits.put(visit.id(), visit);
     } else if (message instanceof Visit visit) {
       overhear(new Overheard(known, message, from, to, visit.id()), new byte[0]);
     } else if (message instanceof Message.Bundle bundle) {
@@ -310,14 +312,15 @@ final class Liar {
   }
 
   private VisitReply falsify(Known known, VisitReply honest) {
-    Lie lie = dice.pick(lies);
-    if (liesTo(honest.query()).size() >= liesPerQuery || !dice.chance(eagerness)) {
+    // Its own replies are few, so it takes its first chance.
+    Lie lie = lies.contains(Lie.FORGE_RECORD) ? Lie.FORGE_RECORD : dice.pick(lies);
+    if (liesTo(honest.query()).contains(lie)) {
       return honest;
     }
     VisitReply forged = lie == Lie.HINT ? VisitLies.withHint(honest, falsePath()) : null;
-    if (lie == Lie.FORGE_RECORD
-        && known.callsOfVisits.get(honest.visit()) instanceof Integer asked) {
-      forged = VisitLies.withForgedRecord(honest, asked, this::isOwn, dice);
+    if (lie == Lie.FORGE_RECORD && known.visits.get(honest.visit()) instanceof Visit visit) {
+      Row answer = madeUp(WalkShape.decode(visit.shape()).continuation().goal().answerWidth());
+      forged = VisitLies.withForgedRecord(honest, visit, answer, this::isOwn, dice);
     }
     if (forged == null) {
       return honest;
