@@ -380,7 +380,7 @@ public final class RelayBenchmark implements Snapshots {
     /** Time stands still during a slice, so this also counts the slice into the rest after it. */
     @Override
     public long workMillis() {
-      return (micros + 3 * VISIT_MICROS * hints.count(Hints.Event.PROBES) / 2) / 1000;
+      return (micros + 3 * learningMicros() / 2) / 1000;
     }
 
     private long learningMicros() {

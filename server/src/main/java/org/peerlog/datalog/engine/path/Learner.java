@@ -51,10 +51,17 @@ public final class Learner {
   public void work() {
     long now = context.nowMillis();
     reader.logIfDue(now);
-    if (prober == null || mapper.wakesAt() <= now) {
-      mapper.work();
-    } else {
-      prober.work();
+    long began = context.workMillis();
+    try {
+      if (prober == null || mapper.wakesAt() <= now) {
+        mapper.work();
+      } else {
+        prober.work();
+      }
+    } finally {
+      if (prober != null) {
+        prober.restAfter(context.workMillis() - began);
+      }
     }
   }
 

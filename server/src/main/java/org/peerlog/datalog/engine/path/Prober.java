@@ -54,6 +54,7 @@ final class Prober {
 
   private static final int REST_WHEN_BUSY = 15;
   private static final int BUSY_PERCENT = 60;
+  private static final long LONGEST_REST_MILLIS = 10_000;
 
   /** A probe gains nothing by haste, so its frames are few and large. */
   private static final long LONGEST_WAIT_MILLIS = 4000;
@@ -125,17 +126,22 @@ final class Prober {
       return;
     }
     long began = context.workMillis();
-    try {
-      fuel = SLICE_FUEL;
-      while (fuel > 0
-          && context.workMillis() - began < SLICE_MILLIS
-          && mapper.mayBeginAt() <= now
-          && takeStep()) {
-        fuel -= 1 + reader.takeFuel();
-      }
-    } finally {
-      int rest = context.busyPercent() < BUSY_PERCENT ? REST : REST_WHEN_BUSY;
-      restsUntil = context.nowMillis() + rest * (context.workMillis() - began);
+    fuel = SLICE_FUEL;
+    while (fuel > 0
+        && context.workMillis() - began < SLICE_MILLIS
+        && mapper.mayBeginAt() <= now
+        && takeStep()) {
+      fuel -= 1 + reader.takeFuel();
+    }
+  }
+
+  /** The mapper's work counts too, since a mapping costs far more than the probe that began it. */
+  void restAfter(long workedMillis) {
+    if (workedMillis > 0) {
+      long from = context.nowMillis();
+      int rest = isBusy() ? REST_WHEN_BUSY : REST;
+      restsUntil =
+          Math.min(Math.max(restsUntil, from) + rest * workedMillis, from + LONGEST_REST_MILLIS);
     }
   }
 
@@ -193,7 +199,11 @@ final class Prober {
       own.advance(
           now,
           key ->
-              follow(callOf(peer, Row.of(key)), null, 0, ++chance % WIDE_ONE_IN == 0 ? wide : 0));
+              follow(
+                  callOf(peer, Row.of(key)),
+                  null,
+                  0,
+                  ++chance % WIDE_ONE_IN == 0 && !isBusy() ? wide : 0));
     }
   }
 
@@ -217,7 +227,10 @@ final class Prober {
     }
     boolean hasChanged = link != null && link.hasChanged(callees);
     if (hasChanged || depth == deep || (link != null && link.hasPath() && !link.isWhole())) {
-      mapper.begin(at.peer(), call, today, /* isUrgent= */ hasChanged);
+      // A fork may be the edge of a dense graph, which is costly to map. That is for idle times.
+      if (hasChanged || callees.size() == 1 || !isBusy()) {
+        mapper.begin(at.peer(), call, today, /* isUrgent= */ hasChanged);
+      }
       return;
     }
     callees.removeIf(
@@ -248,6 +261,10 @@ final class Prober {
         && at.snapshot().read(table, call.binding().values()).rows() > 0) {
       mapper.begin(at.peer(), call, hints.today(), /* isUrgent= */ false);
     }
+  }
+
+  private boolean isBusy() {
+    return context.busyPercent() >= BUSY_PERCENT;
   }
 
   private Call callOf(int peer, Row binding) {
