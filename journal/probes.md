@@ -56,7 +56,7 @@ The nodes spent 74 s of CPU in those two minutes, for 2 million steps. That incl
 **They do slow a cold, full cluster.** Four new JVMs on four cores, 2.5 million facts, no paths saved, and 30 audits and 100 writes a second from the first moment; the machine's load was several times its cores.
 In three turns of 30 s, the nodes took 100 to 105 s of CPU with probes and 90 to 91 without. The median was 275 to 453 ms against 132 to 169, and 59 to 257 of 943 audits were refused against 19 to 103.
 Later turns counted about 30,000 steps but over 20,000 links, so we put most of that down to mapping the guard's braid, which happens once. A mapping is not paced as probes are.
-Two cures showed no gain, in two noisy turns each: charging the mapper's time to the probes' rest, and beginning no mapping at a fork while the worker is busy. The braid was mapped all the same. The mapper itself should give up on a dense graph.
+Two cures (a06f7d21) showed no gain, in two noisy turns each: charging the mapper's time to the probes' rest, and beginning no mapping at a fork while the worker is busy. The braid was mapped all the same. The mapper itself should give up on a dense graph.
 
 **The guards** on that graph, with visits and probes, one run each: the ring took 37 to 54 ms in six passes, where it had taken 44 to 73. The braid took 45 to 64, where it had taken 48 to 61.
 
