@@ -42,3 +42,8 @@ The cause is not measured. Our guess is that a part's lots are too many for the 
 Keelworks has no lots or declarations yet, and nothing was timed at 100,000 serial numbers.
 
 A planted bug, by which a buyer's notice did not count, failed 4 of the first 30 random consortia.
+
+## A buyer's declaration under its own name
+
+A review found a false pass. A buyer declared lead in a non-member's part, but gave its own name as the maker. The non-member's `*` then covered the part, and the lead was never seen. The plain model had the same gap.
+To refuse such a row would stop a reseller, whose customers need it. To count it for the non-member's part would let a clean one hide silence. So it only keeps `*` from covering the part, which is then `undeclared`.

@@ -111,7 +111,8 @@ public final class TraceRules {
 
           form__declaration(P, T, M, K, V, U) :- form__stated(P, T, M, K, V, U).
           form__declaration(P, T, M, K, V, U) :-
-              form__supplier(P, M), not form__stated(P, T, M, _, _, _), form__stated("*", T, M, K, V, U).
+              form__supplier(P, M), not form__stated(P, T, M, _, _, _), not form__stated(P, T, self, _, _, _),
+              form__stated("*", T, M, K, V, U).
           form__declares(P, T, M) :- form__declaration(P, T, M, _, _, U), U >= today.
           form__stated(P, T, M, K, V, U) :-
               declaration(P, M, Topic, V, U, _), T = upper(trim(Topic)), K = upper(trim(V)).

@@ -164,6 +164,21 @@ class PulledWalkTest {
   }
 
   @Test
+  void anAnswerThatARecordHasTwiceGivesOneRow() {
+    Peers peers = consortium(OPEN);
+    Row bad = Row.of(Value.of("bad"));
+    Row twice = new ByteWriter(16).putRow(bad).putRow(bad).asRow();
+    peers.tamper(
+        RecordEntries.editing(
+            D,
+            spar ->
+                List.of(new RecordEntries.Entry(spar.getFirst().flags(), 0, twice, List.of()))));
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  @Test
   void aReplyThatIsLostUnnoticedCostsOnlyItsOwnCalls() {
     Peers peers = consortium(OPEN);
     peers.hold((from, _) -> from / 2 == C);

@@ -216,7 +216,11 @@ final class PlainModel {
       for (Lot lot : contained(product, "*")) {
         List<List<String>> findings = new ArrayList<>();
         List<List<String>> own = declarations(lot, lot.part, topic);
-        List<List<String>> its = own.isEmpty() ? declarations(lot, "*", topic) : own;
+        boolean isSingledOut =
+            rows(lot.host, "declaration", lot.part, lot.host).stream()
+                .anyMatch(row -> key(row.get(2)).equals(key(topic)));
+        List<List<String>> its =
+            own.isEmpty() && !isSingledOut ? declarations(lot, "*", topic) : own;
         for (List<String> declaration : its) {
           String value = key(declaration.get(3));
           declared.add(List.of(lot.part, lot.maker, value));

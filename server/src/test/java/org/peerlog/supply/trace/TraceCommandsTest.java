@@ -120,6 +120,22 @@ class TraceCommandsTest {
     assertThat(cluster.run("acme", "screen", "svhc").expect(2).err()).contains("`restricted`");
   }
 
+  @Test
+  void aNonMembersStarDoesNotCoverAPartThatItsBuyerHasDeclaredAsItsOwn() throws IOException {
+    load(
+            "mill",
+            "outside|supplier/zenith",
+            "part|id/PIN",
+            "raw|part/PIN",
+            BOM + "BAR,ORE,mill,1/BAR,PIN,zenith,1",
+            DECLARATIONS + "*,zenith,origin,DE,2099-01-01,letter")
+        .expect(0);
+    cluster.run("acme", "screen", "origin").expect(0);
+    load("mill", DECLARATIONS + "PIN,mill,origin,CN,2099-01-01,letter").expect(0);
+    assertThat(cluster.run("acme", "screen", "origin").expect(6).out())
+        .contains("PIN,zenith,\"\",\"\",undeclared,DOOR");
+  }
+
   @ParameterizedTest
   @CsvSource({"recalls, N-1", "screen origin, embargo"})
   void aRecordIsVerifiedAndReportedAndItsRowIsProved(String form, String cause) throws IOException {
