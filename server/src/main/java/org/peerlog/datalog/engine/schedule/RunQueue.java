@@ -29,7 +29,8 @@ import org.peerlog.datalog.fairness.Usage;
  *
  * <ul>
  *   <li><em>Starved</em> sites have had little work, and probably need little more. They have as
- *       much time as the small ones.
+ *       much time as the small ones. So are the small sites of a long chain that says it has been
+ *       delayed, and a lie about that gains one asker's share of this lane.
  *   <li><em>Overdue</em> sites have had much. They have twice as much time as the small ones.
  * </ul>
  */
@@ -63,6 +64,8 @@ final class RunQueue {
 
   /** All that a lie about a large query's age can gain. */
   private static final long MOST_CLAIMED_MILLIS = 1000;
+
+  private static final int CHAIN_HOPS = 8;
 
   private static final int FEW_LARGE_SITES = 8;
 
@@ -196,12 +199,20 @@ final class RunQueue {
       return heavy;
     }
     Lane usual = isHeavy(job, now) ? heavy : job.isLarge() ? large : small;
-    if (usual == small || now - job.openedAt < YOUNG_MILLIS) {
+    if (usual == small) {
+      return isOfADelayedChain(job) ? starved : small;
+    } else if (now - job.openedAt < YOUNG_MILLIS) {
       return usual;
     } else if (!job.isLong()) {
       return job.hasUsed(STARVED_SHARE, now) ? starved : usual;
     }
     return job.hasUsed(OVERDUE_SHARE, now) ? overdue : usual;
+  }
+
+  /** A loop would otherwise queue behind newcomers at each of its sixty nodes. */
+  private static boolean isOfADelayedChain(Job job) {
+    return job.criticalPath.hops() > CHAIN_HOPS
+        && job.criticalPath.load().queuedMillis() > YOUNG_MILLIS;
   }
 
   private void move(Lane from, Predicate<Job> moves, long now) {

@@ -9,6 +9,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerlog.datalog.engine.api.EngineLimits;
+import org.peerlog.datalog.engine.api.Load;
+import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.fairness.Asker;
 
 class RunQueueTest {
@@ -46,6 +48,19 @@ class RunQueueTest {
     queue.open(liar, now);
     queue.add(liar, now);
     assertThat(next().query).isEqualTo(1);
+  }
+
+  @Test
+  void aLongChainThatHasBeenDelayedDoesNotQueueBehindNewcomersAgain() {
+    for (int query = 1; query <= 100; query++) {
+      open(query, new Asker(query, "auditor"));
+    }
+    var loop = new Job(0, AUDITOR, now + 5000);
+    loop.criticalPath = new CriticalPath(40, new Load(2000, 0));
+    queue.open(loop, now);
+    queue.add(loop, now);
+    queue.countWork(next(), 1, now);
+    assertThat(next()).isEqualTo(loop);
   }
 
   @Test
