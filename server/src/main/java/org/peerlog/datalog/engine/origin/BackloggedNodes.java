@@ -17,8 +17,8 @@ import org.peerlog.datalog.directory.Peer;
  * of origins that use a slow node settles at what it can serve. See
  * journal/visits-at-the-origin.md.
  *
- * <p>Invariant: a node is avoided only while its partners are not, and are not known to be nearly
- * as far behind. Two partners stand in for one node, so among full nodes it would only add frames.
+ * <p>Invariant: a node is avoided only while its partners have not lately been nearly as far
+ * behind. Two partners stand in for one node, so among full nodes it would only add frames.
  */
 final class BackloggedNodes {
   private static final int LEAST_BACKLOG_MILLIS = 48;
@@ -26,7 +26,10 @@ final class BackloggedNodes {
   private static final long LONGEST_ABSENCE_MILLIS = 32_000;
 
   /** For so long after an absence, a backlog counts as the same one. */
-  private static final long MEMORY_MILLIS = 10_000;
+  private static final long MEMORY_MILLIS = 30_000;
+
+  /** A backlog swings widely, so a partner is a relief only if its longest was so much shorter. */
+  private static final int RELIEF_RATIO = 8;
 
   /** No more than one node in so many is avoided. */
   private static final int SHARE_OF_NODES = 16;
@@ -37,6 +40,7 @@ final class BackloggedNodes {
     final int node;
     final IntSet partners = new IntOpenHashSet(2);
     int millis;
+    int longestMillis;
     long absenceMillis = FIRST_ABSENCE_MILLIS / 2;
     long avoidedUntil;
 
@@ -62,6 +66,7 @@ final class BackloggedNodes {
       backlogs.put(node, backlog);
     }
     backlog.millis = backlogMillis;
+    backlog.longestMillis = Math.max(backlog.longestMillis, backlogMillis);
     if (now >= backlog.avoidedUntil) {
       long absence = Math.min(2 * backlog.absenceMillis, LONGEST_ABSENCE_MILLIS);
       backlog.absenceMillis = absence;
@@ -91,7 +96,6 @@ final class BackloggedNodes {
             partner ->
                 shunned.contains(partner)
                     || (backlogs.get(partner) instanceof Backlog other
-                        && now < other.avoidedUntil
-                        && 2 * other.millis >= backlog.millis));
+                        && RELIEF_RATIO * other.longestMillis >= backlog.millis));
   }
 }

@@ -39,6 +39,15 @@ class BackloggedNodesTest {
   }
 
   @Test
+  void anOriginThatHasFoundBothPartnersFullStopsFlippingBetweenThem() {
+    backlogged.heard(5, 900, RING, 0);
+    backlogged.heard(6, 600, RING, 500);
+    backlogged.heard(5, 2000, RING, 20_000);
+
+    assertThat(avoided(backlogged, 20_001)).isEmpty();
+  }
+
+  @Test
   void aNodeWhosePartnerHasGivenTroubleIsUsed() {
     backlogged.heard(5, 200, RING, 0);
     IntSet shunned = new IntOpenHashSet(List.of(4));
