@@ -80,7 +80,8 @@ final class Keeper {
   /** A keeper that does not answer has met a fault, and a light load must go on without it. */
   private boolean isExcused(long now) {
     return neighbour.isSilent
-        || (!hasLatelyRefused(now) && claimed <= offeredBeyond + 1 + neighbour.itsOffer.places());
+        || (!hasLatelyRefused(now)
+            && claimed <= 2 * offeredBeyond + 1 + neighbour.itsOffer.places());
   }
 
   private long spareFor(Ticket ticket, long now) {
