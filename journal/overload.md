@@ -1,1 +1,120 @@
 # Overload: booking, one order, or seniority
+
+## The problem
+
+"New queries are refused rather than letting admitted queries miss their deadlines" does not hold in surges of huge queries, or on new JVMs. [Booking](booking.md) has 3,100 lines, and was tuned to its own seeds (B645).
+A design with no forecast, *seniority*, had missed 13 admitted queries in a model where booking missed 835. Meanwhile [the walk](one-walk.md) was rewritten under both.
+
+**Booking stays for now.** Seniority keeps the deadlines better, but it can't serve a burst that fits, and it refuses a flood's bystanders. The choice rests on the simulation alone: neither rival ran on real processes.
+
+Unless it says otherwise, a figure is one run of `LoadComparison` or `LoadTest`.
+
+## The three designs
+
+- **Booking,** as it is.
+- **One order** (863987c2) keeps booking, and replaces the workers' five lanes with one rank: when the query came, plus three times its work there, plus its asker's debt. It has 240 fewer lines.
+- **Seniority** (ed57eaf4) has that order, and no book. A site tells the origin if a query has waited 0.6 s in its first second, and the origin then refuses it. A *door* at each origin bounds the failed trials. It has about 2,750 fewer lines again, and needs no new frame.
+  Unlike the model, it judges a site that has had 10 ms of work only by how many large sites are ahead of it. That was meant to spare large audits.
+
+On the old walk, with seeds 1 and 2, on which seniority was tuned:
+
+| | booking | one order | seniority |
+|---|---|---|---|
+| 10× on 40 nodes: missed | 0, 0 | 0, 0 | 0, 0 |
+| the same: thousands of rows | 243, 226 | 238, 213 | 175, 177 |
+| the same: large audits answered, of about 200 | 25, 30 | 24, 21 | 17, 27 |
+| 100 giants at once: answered; missed | 0, 4; **100, 90** | 0, 0; **100, 100** | 12, 12; 0, 0 |
+| 2,000 that need 6.7 s, whose clients ask again: served | all | all | **1,647, 1,580** |
+| a flood's bystander: served, of 50 | 50, 50 | 47, 50 | **17, 13** |
+| beside its own token's giants: served, of 54 | 54, 54 | 54, 54 | 54, 49 |
+
+On the unseen seeds 5101 to 5103, one order and booking were alike in nine kinds of load. At new JVMs, one order missed 5, 12 and 3, and booking 16, 25 and 2.
+
+On the new walk, with the unseen seeds 8801 and 8802. Booking had most of the mends below, and one order was not run.
+
+| | booking | seniority |
+|---|---|---|
+| 10× on 40 nodes: missed | 0, **5** | 0, 0 |
+| the same: thousands of rows; large audits | 230, 252; 25, 26 | 226, 205; 28, 24 |
+| the same: p99, s | 7.0, 8.3 | 4.7, 4.6 |
+| 100 giants at once: answered; missed | 2, 0; **92, 100** | 12, 12; 0, 0 |
+| of those, ended with `deadline` and not with 429 | **18, 12** | none |
+| 2,000 that need 6.7 s, whose clients ask again: served | all | **1,496, 1,657** |
+| a flood's bystander: served, of 50 | 50, 50 | **13, 13** |
+
+So large audits are mended, and seniority wins on misses, which count first. Bursts and bystanders are promises too, and it breaks both.
+
+### What did not mend seniority
+
+| tried | result |
+|---|---|
+| The model's door, which remembers for 4 s | It stays shut while the refused come back: 661 to 750 of the burst were served. |
+| No door | 1,461 to 1,542 of the burst, and 10 to 161 missed at 10×. |
+| Counting waits only for the first 5 ms of work, with 12 large sites ahead | Large audits were served as under booking, but 12 to 24 giants missed. |
+| A door that shuts on long waits, before any refusal | Fewer rows, and 1,240 of the burst. |
+| Ranking by arrival here, or with a stretch of 1 | No gain. |
+
+A burst fails for a plain reason. Seniority holds 0.6 s of work, the refused come back after 1 to 1.5 s, and each wave's failed trials cost the hub too. Only a promise made in the first second can keep the hub busy for seven.
+The bystander was not traced. Probably the flood's replies are read before the order sees them, as all frames are.
+
+**A ticket in the 429 was not built.** A query that keeps its age would also be past its trial, so a whole burst would come back immune. It needs two ages on the wire, and does nothing for clients that do not ask again.
+
+The model had already rejected these: strictly oldest first (5% of half load refused), keeping a query if little work is ahead of it (over 1,500 missed at 10×), and a cut-off in every frame (fewer audits).
+**First-time giants can't be promised beside bursts.** For one second they look like a burst that fits. Booking keeps both, and seniority refuses both.
+
+## Booking on the new walk
+
+At least ten of `LoadTest`'s rows failed on it. A log of each refusal and release, with the book's state, gave these causes. **They were found on the test's own seeds, so those are tuning seeds still.**
+
+| what was seen | cause | change | afterwards |
+|---|---|---|---|
+| Starved queries ended with `deadline` | A site warned its origin only when checked, and a node that has only visits is never checked | The scheduler looks every 250 ms | 1 of a surge's, then none |
+| Up to 413 of a burst missed at 400 nodes; 124 at 40 | A quiet origin has now heard too few votes to know the hubs | It chooses again every 20 ms, and waiting queries book late | at most 37; none |
+| 10× at 400 nodes with loss: 132 a second of 200 | With no `Finish` to ride on, a place was held 1.5 s too long. Nearly half of the frames that the hub read were bookings | News after 1 s, and a query that has won a draw takes one of an origin's first eight places unasked | see below |
+| Up to 30 missed behind a full link | Loops, which are now twice as long until they are learnt, held a token's running places for seconds | A query starts out of turn after 1.5 s, if the workers are not full | within the bound |
+| A light load was refused beside one giant | Each open loop was priced as a giant, and a few requests passed for a rate of arrival | A query that has reached four nodes with no long work counts as small, and a rate takes over eight | none refused |
+| A flood's keeper refused 4 of 50 bystanders | They asked before the flood was known | They go on, as later ones do | none |
+| No giant of a surge was answered | Each node led with another | Large sites go by when they were asked, which a lie can move by 1 s | 2 or 3 on each of eight graphs, where it was 0 to 3 |
+| 6 to 8 loops missed at 40 nodes with loss, after 5 to 7 s in run queues | A loop queued behind newcomers at each hop | A chain of over eight hops that has waited 0.85 s goes to the starved lane. A lie about that gains one asker's share of the lane | none; p99 6.9 and 7.5 s, where it was 8.4 |
+| 10× at 400 near nodes fell to 167 a second; 195 if no node is ever avoided | Origins [flipped](visits-at-the-origin.md#a-node-with-a-backlog) between two partners that were both full | A partner's longest backlog is remembered for 30 s, and must be under an eighth | 191; 182 with 10 s |
+| 1 of 3,000 refused from cold | A keeper's answer was late, probably by lost packets, and a busy origin's queries gathered | Twice its usual places may go on unanswered | none |
+| Rows left at 0.15 or 0.6 s, and the query was then late | The hub had yet to reply | No rows leave while a hub owes a reply, or the query is often queued | |
+
+| 10× at 400 nodes, a second | with loss, seed 9342 | near, seed 9301 |
+|---|---|---|
+| news after 1.5 s | 132 | 194 |
+| after 0.1 s; after 0.4 s | 162; 156 | 193; 187 |
+| 1.5 s, and a lone query does not ask after a draw | 132 | 203 |
+| 0.7 s, and the same; and four do not | 166; 183 | 195; 201 |
+| 1 s, and none asks after a draw | 189 | 220 |
+
+The last row leaves a busy origin with no bound but the draw, so we took eight. At 40 nodes even that made up to 25 miss, so it applies only above 48. A third keeper, a draw for queries that have started, and following a single vote each helped little or did harm.
+
+## Before admission sees a query
+
+- **Clients ask again** after `Retry-After`, plus up to half as long, while a quarter of the deadline is left. With less, a query would mostly just run out.
+- **A crowd of new TLS connections** waited for [the pace of handshakes](bugs/B2520-tls-crowd-waits-for-handshakes.md), and not for their cost.
+- **A start** spent 0.22 s of its main thread on stretching an empty password for key stores that never leave memory.
+- **Three rehearsals of requests are now one.** That of queries is still apart. One rehearsal of whole queries through the API needs made-up copies and tokens, and was not built.
+
+### Ranking the event loop above the other threads failed
+
+Only root may raise a thread's priority, but anyone may lower the others'. 514514f2 did that, and was undone.
+
+| | one rank | the loop first |
+|---|---|---|
+| 1,000 TLS connections at a restarted node with a core to itself: refusals after the first second, one run | 683 | 23 |
+| `move` with five nodes on two cores: light queries refused, one run | 283 | 609 |
+| its first two moves on four cores, in turn on a shared host | 228 to 299, in six runs | 163 to 482, in nine |
+| a shortened `crash` there: admitted queries that missed, in six runs | 0 to 13 | 9 to 17 |
+
+The last two rows also had the cheaper start, and a shorter rehearsal. Lowered threads lose to every other process on their cores, such as a node that is starting, or a command.
+It may be right for a node in a control group of its own, as the service is.
+
+## What is left
+
+1. `LoadTest` still gates only on its own seeds (B645), and B248's test is as weak as it was.
+2. Of giants from many origins at 40 nodes, some still end with `deadline`. `LoadTest` has that surge only at 12 nodes.
+3. One order should be tried on real processes. It needs a rule for a flood's bystanders first.
+4. Seniority's trial could guard just the queries of tokens with no price, which are the giants. Bursts of priced queries would keep their booking.
+5. A JVM's first crowd still gets most of its refusals after a second.

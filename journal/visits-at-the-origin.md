@@ -71,7 +71,7 @@ One seed in about 2,500 showed that.
 ## A node with a backlog
 
 On 400 machines, four slow suppliers set the pace for all while the mean machine was two thirds idle. Every frame tells of its sender's backlog. An origin that hears of 48 ms or more now routes new attempts to that node's partners for about 2 s,
-and for twice as long each time that it finds the backlog again, up to about 32 s. [Choosing by load failed before](balancing-copies.md) among neighbours that were all full. So a node is not avoided if a partner is known to be half as far behind, nor among 16 nodes or fewer.
+and for twice as long each time that it finds the backlog again, up to about 32 s. [Choosing by load failed before](balancing-copies.md) among neighbours that were all full. So a node is not avoided if a partner has lately been an eighth as far behind ([it was half, and forgotten too soon](overload.md#booking-on-the-new-walk); the figures below are from then), nor among 16 nodes or fewer.
 
 In the model, with four suppliers eight times as slow (`-Dslow=21,35,59,62`, and the runs `20,40,0,0,200,2000,72 wait,10 200,40,0,0,200,2000,72`):
 
