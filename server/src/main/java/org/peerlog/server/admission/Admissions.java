@@ -1,5 +1,6 @@
 package org.peerlog.server.admission;
 
+import org.peerlog.datalog.engine.wire.Codec;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -121,9 +122,6 @@ public final class Admissions implements Queries {
   /** They wait for a place here, and came before any keeper was known. */
   private final List<Ticket> keeperless = new ArrayList<>();
 
-  /** The queries that wait for a place, here or with a keeper. */
-  private int undecided;
-
   private long usedMillis;
   private long quickQueries;
   private volatile long loadedUntil = Long.MIN_VALUE;
@@ -218,15 +216,8 @@ public final class Admissions implements Queries {
             account,
             query.askedAt,
             query.deadline,
-            () -> {
-              undecided--;
-              unstarted.add(query);
-            },
-            reason -> {
-              undecided--;
-              refuse(query, reason);
-            });
-    undecided++;
+            () -> unstarted.add(query),
+            reason -> refuse(query, reason));
     query.ticket = ticket;
     // A keeper prices all of an origin's places alike, so those of many minutes would fill its
     // book.
@@ -242,7 +233,7 @@ public final class Admissions implements Queries {
     } else if (isColdAndBehind(query, now)) {
       ticket.refuse(Reason.COLD, now);
     } else {
-      ticket.book(keepers, isBystander, now);
+      ticket.book(keepers, isBystander, forecast.isDrawing(query.deadline - query.askedAt, now), now);
       if (keepers.isEmpty() && patience == 1 && !isBystander && ticket.isWaiting()) {
         keeperless.add(ticket);
       }
@@ -367,11 +358,11 @@ public final class Admissions implements Queries {
 
   /** A query reports a queue only once it has got through, so silence shows little in a crowd. */
   private boolean isUnlikelyToBeQueued(RunningQuery query, long now) {
-    if (undecided > 0) {
-      return false; // A keeper may be about to say that it is full.
+    if (bookings.isAHubSlowToReply(now)) {
+      return false;
     }
     boolean isColdAndBusy = usedMillis < COLD_MILLIS && book.hasBeenBusySince(query.askedAt);
-    boolean cameInACrowd = query.startedAt >= query.ticket().dueAt || running.size() > 1;
+    boolean cameInACrowd = query.startedAt >= query.ticket().dueAt;
     boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy && !cameInACrowd;
     return isAlone
         ? now - query.startedAt >= 3 * TICK_MILLIS
@@ -469,6 +460,9 @@ public final class Admissions implements Queries {
       }
     }
     other.ownOffer.writeTo(frame);
+    if (other.owesReplySince == Neighbour.NEVER && Codec.isBundle(frame)) {
+      other.owesReplySince = now;
+    }
   }
 
   /**

@@ -26,6 +26,11 @@ final class Bookings {
 
   private static final int BUSY_PERCENT = 30;
 
+  private static final long SLOW_REPLY_MILLIS = 60;
+
+  /** Some visits need none. */
+  private static final long NO_REPLY_MILLIS = 5000;
+
   private final int here;
   private final Book book;
   private final WaitingList waiting;
@@ -173,6 +178,13 @@ final class Bookings {
     return host.nodes() > FEW_NODES
         && busy.getCount() > FEW_NODES / 3
         && busy.getAverage() > BUSY_PERCENT;
+  }
+
+  /** A hub that has just filled can say so only once it gets round to this origin's visit. */
+  boolean isAHubSlowToReply(long now) {
+    return keepers(now).stream()
+        .mapToLong(keeper -> keeper.neighbour.owesReplySince)
+        .anyMatch(since -> since < now - SLOW_REPLY_MILLIS && since > now - NO_REPLY_MILLIS);
   }
 
   boolean isAnyNodeSilent() {

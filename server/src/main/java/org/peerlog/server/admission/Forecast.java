@@ -85,8 +85,17 @@ final class Forecast {
    */
   boolean refuses(long query, long allowedMillis, boolean hasCrowd, long now) {
     long backlog = Math.max(millis(now), hasCrowd ? ownLinkMillis : 0);
-    double excess = backlog - Math.clamp(allowedMillis, 5000, 30_000) * TOLERATED_SHARE;
+    double excess = backlog - toleratedMillis(allowedMillis);
     return excess > 0 && (query >>> 11) * 0x1p-53 > StrictMath.exp(-excess / MEAN_EXTRA_MILLIS);
+  }
+
+  /** Whether it refuses some of the queries that allow so long. */
+  boolean isDrawing(long allowedMillis, long now) {
+    return millis(now) > toleratedMillis(allowedMillis);
+  }
+
+  private static double toleratedMillis(long allowedMillis) {
+    return Math.clamp(allowedMillis, 5000, 30_000) * TOLERATED_SHARE;
   }
 
   /** One of this node's own workers has this backlog. */

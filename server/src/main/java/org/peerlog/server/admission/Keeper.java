@@ -20,7 +20,9 @@ final class Keeper {
   private static final long GATHER_MILLIS = 200;
 
   /** A new count that has found no frame to ride on for this long gets one of its own. */
-  private static final long NEWS_MILLIS = 1500;
+  private static final long NEWS_MILLIS = 1000;
+
+  private static final int FEW_PLACES = 8;
 
   private record Asked(Ticket ticket, long claim) {}
 
@@ -65,6 +67,10 @@ final class Keeper {
 
   private boolean hasLatelyRefused(long now) {
     return now - WaitingList.OVERLOAD_MILLIS < refusedAt;
+  }
+
+  boolean holdsFewPlaces() {
+    return claimed + unasked.size() < FEW_PLACES;
   }
 
   boolean hasSparePlaceFor(Ticket ticket, long now) {

@@ -13,7 +13,12 @@ final class Neighbour {
 
   private static final int REMEMBERED_SAMPLES = 32;
 
+  static final long NEVER = Long.MAX_VALUE;
+
   final int node;
+
+  /** When it was first sent work after its last frame. */
+  volatile long owesReplySince = NEVER;
 
   /** A mean over its last seconds. */
   float busyPercent;
@@ -50,6 +55,7 @@ final class Neighbour {
   }
 
   void heard(byte[] frame) {
+    owesReplySince = NEVER;
     short sentAt = LoadNote.clockOf(frame);
     if (samples == 0 || Math.abs((short) (sentAt - sampledAt)) >= SAMPLE_MILLIS) {
       sampledAt = sentAt;

@@ -65,12 +65,15 @@ final class Ticket {
 
   /**
    * @param needsNoLeave whether it takes a place with each keeper whatever that has offered
+   * @param hasWonADraw then a quiet origin need not ask, which costs a keeper as much as a visit
    */
-  void book(List<Keeper> keepers, boolean needsNoLeave, long now) {
+  void book(List<Keeper> keepers, boolean needsNoLeave, boolean hasWonADraw, long now) {
     lackingPlaces += keepers.size();
     waiting.request(request, now);
     for (Keeper keeper : isWaiting() ? keepers : List.<Keeper>of()) {
-      if (needsNoLeave || keeper.hasSparePlaceFor(this, now)) {
+      if (needsNoLeave
+          || (hasWonADraw && keeper.holdsFewPlaces())
+          || keeper.hasSparePlaceFor(this, now)) {
         keeper.take(now);
         bookedBy(keeper, now);
       } else {

@@ -27,7 +27,6 @@ final class Job {
   long askedAt;
 
   long openedAt;
-  long wasHeavyAt = Long.MIN_VALUE;
   long workedMillis;
 
   /** Where it is counted until its first turn. */
@@ -54,12 +53,9 @@ final class Job {
   long countedUntil;
 
   /** With {@link #arrival}, its place in the {@link RunQueue}. */
-  long dueAt;
+  long rank;
 
   long arrival;
-
-  /** Which part of the run queue pays for its work. Null until it is first queued. */
-  @Nullable Lane lane;
 
   /** Takes the turn that begins at a time. */
   LongConsumer turn = _ -> {};
@@ -87,11 +83,6 @@ final class Job {
 
   void add(Load step) {
     criticalPath = criticalPath.then(step);
-  }
-
-  /** Whether so much has gone of the time that it had when it opened. */
-  boolean hasUsed(double share, long now) {
-    return now - openedAt > share * (deadline - openedAt);
   }
 
   long allowedMillis() {

@@ -1,96 +1,40 @@
 package org.peerlog.datalog.engine.schedule;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Load;
-import org.peerlog.datalog.fairness.FairQueue;
 import org.peerlog.datalog.fairness.Usage;
 
 /**
- * Decides whose turn it is at one worker, and measures the {@link Backlog}. Sites wait in lanes,
- * which share the worker's time while they compete.
+ * Decides whose turn it is at one worker. The lowest rank goes first, and a site's rank is when its
+ * query reached this node, plus a multiple of its work here, plus its asker's debt.
  *
- * <ul>
- *   <li><em>Small</em> sites go in the order in which their queries reached this node, so a query
- *       that was admitted does not wait behind newcomers. The order rests on this node's own clock,
- *       so a member gains nothing by lying about a query's age.
- *   <li><em>Large</em> sites go in the same order, so that of too many some finish. They have as
- *       much time as the small ones, whose sixty hops therefore do not each wait behind them.
- *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have a quarter as much, however many
- *       they are, and share it as a {@link FairQueue} says. So do large sites that have minutes
- *       left.
- * </ul>
- *
- * <p>A large or heavy site that has used much of its time belongs to a query that was admitted, so
- * newcomers must not keep it waiting. It moves to one of two more lanes, which are shared by asker.
- *
- * <ul>
- *   <li><em>Starved</em> sites have had little work, and probably need little more. They have as
- *       much time as the small ones.
- *   <li><em>Overdue</em> sites have had much. They have twice as much time as the small ones.
- * </ul>
+ * <p>Invariant: a site that has worked for w is passed only by those that open within {@link
+ * #STRETCH} times w of it, plus {@link #MOST_DEBT_MILLIS}. So the length of an overload does not
+ * matter to it. The order rests on this node's clock, so a lie about a query's age gains nothing.
  */
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
 
-  private static final int USUAL_PRICE = 2;
+  /** Small queries pass a large one, which keeps one part in so many of the worker. */
+  private static final long STRETCH = 3;
 
-  /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
-  private static final int HEAVY_PRICE = 4 * USUAL_PRICE;
+  private static final long MOST_DEBT_MILLIS = 2000;
 
-  /** Behind so many small sites, each new one costs its asker a millisecond at once. */
+  /** Behind so many sites, each new one costs its asker a millisecond at once. */
   private static final int FLOOD_SITES = 512;
 
-  /** A site with little work is starved once it has used this share of its time. */
-  private static final double STARVED_SHARE = 0.2;
-
-  /** One with much work is overdue at this share. */
-  private static final double OVERDUE_SHARE = 0.3;
-
-  /** No site is either before this age, or a short deadline would buy a better share. */
-  private static final long YOUNG_MILLIS = 850;
-
-  /** See {@link #keepsItsPlace}. */
-  private static final long KEPT_MILLIS = 3000;
-
-  /**
-   * A light lane owes the others no more than this, since those who ran up the debt may be gone.
-   */
-  private static final long MOST_DEBT_MILLIS = 20;
-
-  private static final int FEW_LARGE_SITES = 8;
-
-  /** A sweep visits every site of a lane, so there is none more often than this. */
-  private static final long HEAVY_SWEEP_MILLIS = 25;
-
-  private static final long AGE_SWEEP_MILLIS = 100;
-
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);
-
-  private final Lane.InOrder small = new Lane.InOrder(USUAL_PRICE);
-  private final Lane.InOrder large = new Lane.InOrder(USUAL_PRICE);
-  private final Lane.ByAsker heavy = new Lane.ByAsker(HEAVY_PRICE, usage);
-
-  // No usage is added, so askers take turns: an admitted query's share must not depend on the past.
-  private final Lane overdue = new Lane.ByAsker(USUAL_PRICE / 2, new Usage(Long.MAX_VALUE));
-  private final Lane starved = new Lane.ByAsker(USUAL_PRICE, new Usage(Long.MAX_VALUE));
-
-  private final Lane[] lanes = {small, large, heavy, overdue, starved};
-
+  private final PriorityQueue<Job> waiting =
+      new PriorityQueue<>(
+          Comparator.<Job>comparingLong(job -> job.rank).thenComparingLong(job -> job.arrival));
   private final Backlog backlog = new Backlog();
-
   private final long heavyMillis;
   private long arrivals;
   private long turns;
   private int closedJobs;
-
-  /** Whether an asker may have turned heavy since the small lane was last swept. */
-  private boolean hasHeavyNews;
-
-  private long nextHeavySweepAt = Long.MIN_VALUE;
-  private long nextAgeSweepAt = Long.MIN_VALUE;
 
   RunQueue(long heavyMillis) {
     this.heavyMillis = heavyMillis;
@@ -99,11 +43,9 @@ final class RunQueue {
   /** For a site that has its first work. */
   void open(Job job, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
-    usage.add(job.asker, small.size() > FLOOD_SITES ? 1 : 0, now);
+    usage.add(job.asker, waiting.size() > FLOOD_SITES ? 1 : 0, now);
     job.openedAt = now;
-    if (isHeavy(job, now)) {
-      hasHeavyNews = true;
-    } else {
+    if (!isHeavy(job, now)) {
       job.backlog = backlog;
       backlog.arrive(now);
     }
@@ -111,39 +53,30 @@ final class RunQueue {
 
   /** The lasting wait for a new site, unless its asker is heavy. */
   int backlogMillis(long now) {
-    int millis = backlog.lastingMillis(now);
-    if (millis == 0 || !hasHeavyNews || now < nextHeavySweepAt) {
-      return millis;
-    }
-    // Sites that came before their asker proved heavy must get nobody refused.
-    hasHeavyNews = false;
-    nextHeavySweepAt = now + HEAVY_SWEEP_MILLIS;
-    move(small, job -> isHeavy(job, now), now);
     return backlog.lastingMillis(now);
   }
 
   boolean isHeavy(Job job, long now) {
-    return usage.isHeavy(job.asker, heavyMillis, now) && !keepsItsPlace(job, now);
-  }
-
-  /**
-   * Among many large queries, the oldest makes its asker heavy just by being served first. If each
-   * then gave way, none would finish. So a member's main query keeps its place for a while.
-   */
-  private boolean keepsItsPlace(Job job, long now) {
-    return large.size() > FEW_LARGE_SITES
-        && job.workedMillis < KEPT_MILLIS
-        && 2 * job.workedMillis > usage.ofMember(job.asker.member(), now);
+    return usage.isHeavy(job.asker, heavyMillis, now);
   }
 
   void add(Job job, long now) {
-    if (job.isQueued) {
-      return;
+    if (!job.isQueued) {
+      job.countedUntil = now;
+      job.turnsAtArrival = turns;
+      job.isQueued = true;
+      job.arrival = arrivals++;
+      job.rank = rankOf(job, now);
+      waiting.add(job);
     }
-    job.countedUntil = now;
-    job.turnsAtArrival = turns;
-    job.isQueued = true;
-    enqueue(job, now);
+  }
+
+  private long rankOf(Job job, long now) {
+    if (job.hasTimeToSpare(now)) {
+      return now + 2 * MOST_DEBT_MILLIS;
+    }
+    long debt = isHeavy(job, now) ? Math.max(heavyMillis, usage.of(job.asker, now)) : 0;
+    return job.openedAt + STRETCH * job.workedMillis + Math.min(debt, MOST_DEBT_MILLIS);
   }
 
   /** A job whose site has closed must not wait for a turn, since nobody pays for its memory. */
@@ -151,92 +84,30 @@ final class RunQueue {
     job.isClosed = true;
     job.leaveBacklog(false, now);
     // A sweep takes time for every job, so it waits until many have closed.
-    if (job.isQueued && 2 * ++closedJobs > size()) {
+    if (job.isQueued && 2 * ++closedJobs > waiting.size()) {
       closedJobs = 0;
-      for (Lane lane : lanes) {
-        lane.removeIf(each -> each.isClosed);
-      }
+      waiting.removeIf(each -> each.isClosed);
     }
-  }
-
-  private void enqueue(Job job, long now) {
-    job.arrival = arrivals++;
-    job.wasHeavyAt = job.lane == heavy || job.lane == overdue ? now : job.wasHeavyAt;
-    job.lane = laneFor(job, now);
-    // Work moves a site back, so that a token's large query lets its small ones pass.
-    if (job.lane == heavy) {
-      job.dueAt =
-          job.openedAt + Math.clamp(now + Job.LARGE_MILLIS - job.openedAt, 0, 2 * job.workedMillis);
-    } else {
-      // One that has been heavy has lost the place that it first had.
-      job.dueAt =
-          job.lane == overdue
-              ? job.openedAt
-              : Math.max(job.openedAt, job.wasHeavyAt + Job.LARGE_MILLIS);
-    }
-    if (job.lane != small) {
-      job.leaveBacklog(false, now);
-    }
-    job.lane.add(job);
-  }
-
-  private Lane laneFor(Job job, long now) {
-    if (job.hasTimeToSpare(now)) {
-      return heavy;
-    }
-    Lane usual = isHeavy(job, now) ? heavy : job.isLarge() ? large : small;
-    if (usual == small || now - job.openedAt < YOUNG_MILLIS) {
-      return usual;
-    } else if (!job.isLong()) {
-      return job.hasUsed(STARVED_SHARE, now) ? starved : usual;
-    }
-    return job.hasUsed(OVERDUE_SHARE, now) ? overdue : usual;
-  }
-
-  private void move(Lane from, Predicate<Job> moves, long now) {
-    List<Job> moving = new ArrayList<>();
-    from.removeIf(job -> moves.test(job) && moving.add(job));
-    moving.sort(Lane.ORDER);
-    moving.forEach(job -> enqueue(job, now));
   }
 
   @Nullable Job next(long now) {
-    if (now >= nextAgeSweepAt && large.size() + heavy.size() > 0) {
-      nextAgeSweepAt = now + AGE_SWEEP_MILLIS;
-      Predicate<Job> isOld = job -> laneFor(job, now) == starved || laneFor(job, now) == overdue;
-      move(large, isOld, now);
-      move(heavy, isOld, now);
+    while (waiting.poll() instanceof Job job) {
+      // Many sites may have come before their asker's first ones showed it to be heavy.
+      long rank = job.hasTimeToSpare(now) ? job.rank : rankOf(job, now);
+      if (rank > job.rank) {
+        job.rank = rank;
+        job.leaveBacklog(false, now);
+        waiting.add(job);
+      } else {
+        countWait(job, now);
+        job.leaveBacklog(true, now);
+        job.hasHadTurn = true;
+        job.isQueued = false;
+        turns++;
+        return job;
+      }
     }
-    requeueMisplaced(small, now);
-    requeueMisplaced(large, now);
-    Lane chosen = null;
-    for (Lane lane : lanes) {
-      chosen = lane.size() > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
-    }
-    if (chosen == null) {
-      return null;
-    }
-    for (Lane lane : lanes) { // A lane saves nothing up while it is empty.
-      boolean mustRepay = lane != small && small.size() > 0 && (lane == heavy || lane.size() > 0);
-      long most = mustRepay ? Long.MAX_VALUE : chosen.charged + USUAL_PRICE * MOST_DEBT_MILLIS;
-      lane.charged = Math.clamp(lane.charged, chosen.charged, most);
-    }
-    Job next = chosen.poll(now);
-    if (next != null) {
-      countWait(next, now);
-      next.leaveBacklog(true, now);
-      next.hasHadTurn = true;
-      next.isQueued = false;
-      turns++;
-    }
-    return next;
-  }
-
-  /** Many sites may have come before their asker's first ones showed it to be heavy. */
-  private void requeueMisplaced(Lane.InOrder lane, long now) {
-    while (lane.sites.peek() instanceof Job first && isHeavy(first, now)) {
-      enqueue(lane.sites.remove(), now);
-    }
+    return null;
   }
 
   /** A wait counts only if another query had a turn in it, so a query alone is never queued. */
@@ -249,32 +120,18 @@ final class RunQueue {
 
   void countWork(Job job, long millis, long now) {
     job.workedMillis += millis;
-    usage.add(job.asker, millis, now);
-    hasHeavyNews |= usage.isHeavy(job.asker, heavyMillis, now);
-    // A turn that is enough to make its asker heavy is not held against the others in its lane.
-    if (job.lane != null && (job.lane instanceof Lane.ByAsker || millis < heavyMillis)) {
-      job.lane.charged += job.lane.price * millis;
-    }
+    usage.add(job.asker, job.hasTimeToSpare(now) ? 0 : millis, now);
   }
 
-  /** Those that are closed are dropped on the way. */
   List<Job> waiting() {
-    List<Job> open = new ArrayList<>();
-    for (Lane lane : lanes) {
-      lane.removeIf(job -> job.isClosed || !open.add(job));
-    }
-    return open;
+    return waiting.stream().filter(job -> !job.isClosed).toList();
   }
 
-  boolean hasLightWork() {
-    return small.size() + large.size() > 0;
+  boolean hasLightWork(long now) {
+    return waiting.peek() instanceof Job first && !isHeavy(first, now) && !first.hasTimeToSpare(now);
   }
 
   boolean isEmpty() {
-    return size() == 0;
-  }
-
-  private int size() {
-    return small.size() + large.size() + heavy.size() + overdue.size() + starved.size();
+    return waiting.isEmpty();
   }
 }

@@ -62,7 +62,7 @@ public final class SiteScheduler implements Scheduler {
 
   @Override
   public boolean hasLightWork() {
-    return runQueue.hasLightWork();
+    return runQueue.hasLightWork(clocks.nowMillis());
   }
 
   @Override
