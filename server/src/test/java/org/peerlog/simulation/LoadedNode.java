@@ -93,7 +93,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
                 Hints.none()),
             this);
     admissions = new Admissions(id, 1, new AdmissionHost(), new CompositeMeterRegistry());
-    monitor = admissions.newMonitor();
+    monitor = new LoadMonitor();
     scheduler.after(cluster.dice.below(Admissions.TICK_MILLIS * MILLISECOND), this::tick);
   }
 
@@ -129,12 +129,10 @@ final class LoadedNode implements EngineHost, PerfectLinks {
         running -> {
           spend(FRAME_NANOS);
           running.receive(sender, frame);
-          monitor.received(sender, frame, nowMillis());
         });
   }
 
   void suspects(int node, boolean isSuspected) {
-    admissions.setSilent(node, isSuspected);
     submit(isSuspected ? running -> running.suspected(node) : running -> running.cleared(node));
   }
 
@@ -236,7 +234,6 @@ final class LoadedNode implements EngineHost, PerfectLinks {
 
   private void tick() {
     if (scheduler.now() >= pausedUntil) {
-      monitor.measured(engine.backlogMillis(), nowMillis());
       tickAdmission();
     }
     scheduler.after(Admissions.TICK_MILLIS * MILLISECOND, this::tick);
@@ -258,16 +255,9 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   @Override
   public void sending(int node, byte[] frame) {
     admissions.sending(node, frame, nowMillis());
-    monitor.sending(frame, engine.backlogMillis(), nowMillis());
     if (lie != null) {
       lie.writeTo(frame);
     }
-  }
-
-  @Override
-  public void worked(long query, int originNode, long millis, boolean isLong, boolean canWait) {
-    admissions.worked(
-        query, originNode, millis, isLong, canWait, monitor.takeBusyMillis(nowMillis()));
   }
 
   @Override
@@ -326,13 +316,6 @@ final class LoadedNode implements EngineHost, PerfectLinks {
     @Override
     public void probe(int node) {
       LoadedNode.this.probe(node);
-      long pausedNanos = cluster.nodes.get(node).pausedUntil - scheduler.now();
-      long suspectAfter = LoadedProbes.suspicionNanos(cluster.conditions);
-      // Where the engine is left to wait out a pause, admission still has a real node's detector.
-      if (cluster.probes == null && pausedNanos > suspectAfter) {
-        scheduler.after(suspectAfter, () -> admissions.setSilent(node, true));
-        scheduler.after(pausedNanos, () -> admissions.setSilent(node, false));
-      }
     }
 
     @Override

@@ -23,103 +23,28 @@ import org.peerlog.datalog.value.RowBlock;
 
 /** Stands between one query's client and its engine, and tells admission what it has met. */
 final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListener {
-  /** Work at one node beyond this is that of a long query. */
-  private static final long LONG_MILLIS = 50;
-
-  /** The nodes that a query has reached by this age are noted, though it goes on. */
-  private static final long NOTED_MILLIS = 500;
-
-  private static final int FEW_NODES = 4;
-
-  private static final long LAST_CHANCE_MILLIS = 750;
-  private static final long TOO_LATE_MILLIS = 950;
-
-  final long id;
   final Question question;
-  final Asker asker;
-  final CompletableFuture<Queries.Admission> admission = new CompletableFuture<>();
+  final Door door;
   final long askedAt;
-  final long deadline;
 
   /** True once its rows may leave, and false if it is refused first. */
   final CompletableFuture<Boolean> mayAnswer = new CompletableFuture<>();
 
-  /** Whether it waits for a peer of which no copy is in reach. */
-  volatile boolean lacksAPeer;
+  volatile long queuedMillis;
 
-  /** Whether its client is to be told of peers that it waits for. */
-  volatile boolean isStalled;
-
-  volatile boolean hasMetAFullNode;
-
-  /** Its refusal is on its way, and no verdict may overtake it. */
-  volatile boolean isWithdrawn;
-
-  // Guarded by the lock of admissions.
-  @Nullable Ticket ticket;
-  long startedAt;
-  long startedWithMicros;
-  boolean countsAsSmall;
-
-  /** For how long of its time this node has had signs of load. */
-  long loadedMillis;
-
+  private final long id;
   private final Admissions admissions;
   private final Admissions.Host host;
   private volatile Queries.@Nullable Client client;
-  private volatile Load load = Load.NONE;
-  private volatile boolean wasStarved;
-  private volatile int nodesReached;
-  private volatile boolean isLong;
 
-  // Confined to the query's worker.
-  private final IntSet nodes = new IntOpenHashSet();
-  private boolean isNoted;
-  private long millisHere;
-  private long countedMillis = LONG_MILLIS;
-
-  RunningQuery(Admissions admissions, Admissions.Host host, long id, Question question, long now) {
+  RunningQuery(
+      Admissions admissions, Admissions.Host host, long id, Question question, Door door, long now) {
     this.admissions = admissions;
     this.host = host;
     this.id = id;
     this.question = question;
-    asker = question.asker();
+    this.door = door;
     askedAt = now - question.waited().toMillis();
-    deadline = now + question.timeLeft().toMillis();
-  }
-
-  Ticket ticket() {
-    return requireNonNull(ticket);
-  }
-
-  /** Whether its first second is nearly over, and a refusal could still reach its client in it. */
-  boolean isAtLastChance(long now) {
-    return now - askedAt >= LAST_CHANCE_MILLIS && !countsAsAdmitted(now);
-  }
-
-  boolean countsAsAdmitted(long now) {
-    return now - askedAt >= TOO_LATE_MILLIS;
-  }
-
-  /** Whether it has spent over a third of its time under load, or waiting for other queries. */
-  boolean isHeldUp(long now) {
-    // Others measured its queues, so they are not believed beyond what this node's clock allows.
-    long lost = startedAt - askedAt + Math.min(load.queuedMillis(), now - startedAt);
-    return wasStarved || 3 * Math.max(lost, loadedMillis) > now - askedAt;
-  }
-
-  /** Whether one node has spent a third of the time on it, and none that it needs is full. */
-  boolean isWorkedOn(long now) {
-    return !hasMetAFullNode && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
-  }
-
-  /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */
-  boolean provesSmall(long now) {
-    return now - startedAt > NOTED_MILLIS && nodesReached >= FEW_NODES && !isLong;
-  }
-
-  boolean hasSomethingToSend() {
-    return client instanceof Queries.Client started && started.hasSomethingToSend();
   }
 
   @Override
@@ -151,7 +76,7 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   @Override
   public void cancel() {
     host.submit(id, engine -> engine.cancel(id, this));
-    admissions.leave(this);
+    admissions.endTrial(this, /* hasPassed= */ true);
   }
 
   @Override
@@ -171,7 +96,7 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   @Override
   public boolean expectsLoad() {
-    return admissions.hasLatelySeenLoad();
+    return door.hasFailures();
   }
 
   @Override
@@ -191,67 +116,33 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   @Override
   public void progress(int node, Load reported) {
-    load = load.worst(reported);
-    nodesReached = nodes.size();
-    if (!hasMetAFullNode && admissions.saysItIsFull(node)) {
-      hasMetAFullNode = true;
-    }
-    if (nodes.add(node) && !isNoted && host.nowMillis() - askedAt > NOTED_MILLIS) {
-      isNoted = true;
-      admissions.hubs.neededSoFar(nodes);
-    }
-    countLongWork(load.workedMillis());
-  }
-
-  /** A site at the origin may work for long before it has anything to report. */
-  void workedHere(long millis) {
-    millisHere += millis;
-    countLongWork(millisHere / admissions.workers());
-  }
-
-  private void countLongWork(long millis) {
-    if (millis > countedMillis) {
-      long more = Math.max(0, Math.min(millis, host.nowMillis() - askedAt) - countedMillis);
-      countedMillis += more;
-      isLong = true;
-      admissions.workedLong(this, more);
-    }
-  }
-
-  @Override
-  public void ending() {
-    admissions.ending(this);
+    queuedMillis = Math.max(queuedMillis, reported.queuedMillis());
   }
 
   @Override
   public void starved() {
-    wasStarved = true;
+    admissions.keptWaiting(this);
   }
 
-  /** After its first second a refusal is a miss, so one that has lost its memory tries again. */
   @Override
   public boolean mayBeRefused() {
-    return host.nowMillis() - askedAt <= Ticket.DUE_MILLIS && requireNonNull(client).mayBeRefused();
+    return !mayAnswer.isDone() && requireNonNull(client).mayBeRefused();
   }
 
   @Override
   public void waiting(List<Wait> peers) {
     requireNonNull(client).waiting(peers);
-    isStalled = !peers.isEmpty();
-    lacksAPeer = peers.stream().anyMatch(each -> each.reason() == Wait.Reason.UNREACHABLE);
   }
 
   @Override
   public void awaitsPeer() {
     requireNonNull(client).awaitsPeer();
-    lacksAPeer = true;
   }
 
   @Override
   public void verdict(Verdict verdict) {
-    admissions.hubs.needed(nodes);
-    admissions.ended(this, verdict, nodes.size());
-    if (!isWithdrawn) {
+    admissions.endTrial(this, /* hasPassed= */ true);
+    if (mayAnswer.getNow(true)) {
       requireNonNull(client).verdict(verdict);
     }
   }

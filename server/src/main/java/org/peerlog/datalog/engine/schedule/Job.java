@@ -1,7 +1,6 @@
 package org.peerlog.datalog.engine.schedule;
 
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Load;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.fairness.Asker;
@@ -29,9 +28,6 @@ final class Job {
   long openedAt;
   long workedMillis;
 
-  /** Where it is counted until its first turn. */
-  @Nullable Backlog backlog;
-
   /** The site has work, but gets no turn until a congested link has drained. */
   boolean isHeldBack;
 
@@ -42,6 +38,7 @@ final class Job {
   boolean hasHadTurn;
   boolean isQueued;
   boolean isClosed;
+  boolean hasWarned;
 
   /** The longest chain that led here. The load that it meets here is added to it. */
   CriticalPath criticalPath = CriticalPath.START;
@@ -62,10 +59,17 @@ final class Job {
 
   Runnable warnIfStarved = () -> {};
 
+  /** Tells its origin that it is kept waiting. */
+  Runnable warn = () -> {};
+
   Job(long query, Asker asker, long deadline) {
     this.query = query;
     this.asker = asker;
     this.deadline = deadline;
+  }
+
+  boolean isOnTrial(long now) {
+    return now - askedAt < 880;
   }
 
   boolean isLarge() {
@@ -87,12 +91,5 @@ final class Job {
 
   long allowedMillis() {
     return deadline - askedAt;
-  }
-
-  void leaveBacklog(boolean hasStarted, long now) {
-    if (backlog != null) {
-      backlog.leave(hasStarted, now);
-      backlog = null;
-    }
   }
 }

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.schedule;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -30,7 +31,8 @@ final class RunQueue {
   private final PriorityQueue<Job> waiting =
       new PriorityQueue<>(
           Comparator.<Job>comparingLong(job -> job.rank).thenComparingLong(job -> job.arrival));
-  private final Backlog backlog = new Backlog();
+  private final List<Job> onTrial = new ArrayList<>();
+  static final long COUNTED = 10, SENIORS = 6, PATIENCE = 600, AGE = 1000;
   private final long heavyMillis;
   private long arrivals;
   private long turns;
@@ -44,16 +46,34 @@ final class RunQueue {
   void open(Job job, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
     usage.add(job.asker, waiting.size() > FLOOD_SITES ? 1 : 0, now);
-    job.openedAt = now;
-    if (!isHeavy(job, now)) {
-      job.backlog = backlog;
-      backlog.arrive(now);
+    job.openedAt = Math.clamp(job.askedAt, now - AGE, now);
+    if (job.isOnTrial(now)) {
+      onTrial.add(job);
     }
   }
 
-  /** The lasting wait for a new site, unless its asker is heavy. */
-  int backlogMillis(long now) {
-    return backlog.lastingMillis(now);
+  /**
+   * Warns the origin of each query that is in its first second, and is kept waiting. A site that has
+   * had much work waits for smaller ones by design, so only the large sites ahead of it count.
+   */
+  void judgeTrials(long now) {
+    onTrial.removeIf(job -> job.isClosed || !job.isOnTrial(now) || hasFailed(job, now));
+  }
+
+  private boolean hasFailed(Job job, long now) {
+    if (!job.isQueued || job.equals(waiting.peek()) || job.hasTimeToSpare(now)) {
+      return false;
+    }
+    countWait(job, now);
+    boolean hasFailed =
+        job.workedMillis > COUNTED
+            ? waiting.stream().filter(each -> each.workedMillis > COUNTED && each.openedAt <= job.openedAt && !each.isClosed && !each.hasTimeToSpare(now)).count() > SENIORS
+            : job.criticalPath.load().queuedMillis() > Math.min(job.allowedMillis(), 10_000) * PATIENCE / 10_000;
+    if (hasFailed) {
+      job.hasWarned = true;
+      job.warn.run();
+    }
+    return hasFailed;
   }
 
   boolean isHeavy(Job job, long now) {
@@ -72,6 +92,9 @@ final class RunQueue {
   }
 
   private long rankOf(Job job, long now) {
+    if (job.hasWarned && now - job.askedAt < 1100) {
+      return job.openedAt + 2000 + MOST_DEBT_MILLIS;
+    }
     if (job.hasTimeToSpare(now)) {
       return now + 2 * MOST_DEBT_MILLIS;
     }
@@ -82,7 +105,6 @@ final class RunQueue {
   /** A job whose site has closed must not wait for a turn, since nobody pays for its memory. */
   void closed(Job job, long now) {
     job.isClosed = true;
-    job.leaveBacklog(false, now);
     // A sweep takes time for every job, so it waits until many have closed.
     if (job.isQueued && 2 * ++closedJobs > waiting.size()) {
       closedJobs = 0;
@@ -96,11 +118,9 @@ final class RunQueue {
       long rank = job.hasTimeToSpare(now) ? job.rank : rankOf(job, now);
       if (rank > job.rank) {
         job.rank = rank;
-        job.leaveBacklog(false, now);
         waiting.add(job);
       } else {
         countWait(job, now);
-        job.leaveBacklog(true, now);
         job.hasHadTurn = true;
         job.isQueued = false;
         turns++;
@@ -113,7 +133,7 @@ final class RunQueue {
   /** A wait counts only if another query had a turn in it, so a query alone is never queued. */
   void countWait(Job job, long now) {
     if (job.isQueued && turns > job.turnsAtArrival) {
-      job.add(new Load(now - job.countedUntil, 0));
+      job.add(new Load(job.workedMillis > COUNTED ? 0 : now - job.countedUntil, 0));
       job.countedUntil = now;
     }
   }

@@ -35,6 +35,7 @@ public final class SiteScheduler implements Scheduler {
   private final TimerQueue timers;
   private final RunQueue runQueue;
   private long countedDisplacedMillis;
+  private long judgedAt;
   private long nextWarningsAt = Long.MIN_VALUE;
 
   private record Deferred(int sender, Runnable apply) {}
@@ -51,6 +52,7 @@ public final class SiteScheduler implements Scheduler {
     var site = new ScheduledSite(task, job);
     job.askedAt = askedAt;
     job.turn = site::takeTurn;
+    job.warn = task::warnOrigin;
     job.warnIfStarved = site::warnIfStarved;
     return site;
   }
@@ -72,6 +74,10 @@ public final class SiteScheduler implements Scheduler {
       nextWarningsAt = now + WARNINGS_MILLIS;
       runQueue.waiting().forEach(job -> job.warnIfStarved.run());
     }
+    if (now - judgedAt >= 20) {
+      judgedAt = now;
+      runQueue.judgeTrials(now);
+    }
     if (runQueue.next(now) instanceof Job job) {
       job.turn.accept(now);
     }
@@ -79,7 +85,7 @@ public final class SiteScheduler implements Scheduler {
 
   @Override
   public int backlogMillis() {
-    return runQueue.backlogMillis(clocks.nowMillis());
+    return 0;
   }
 
   private final class ScheduledSite implements Handle {
@@ -151,7 +157,7 @@ public final class SiteScheduler implements Scheduler {
 
     @Override
     public boolean isHeavy() {
-      return runQueue.isHeavy(job, clocks.nowMillis());
+      return job.isLarge() || runQueue.isHeavy(job, clocks.nowMillis());
     }
 
     @Override

@@ -67,7 +67,6 @@ final class Worker implements EngineHost, Jobs.Job {
   private long awakeMeasuredAt = System.nanoTime();
   private long sleptNanos;
   private double awakeShare;
-  private long nextTick = System.nanoTime();
 
   /**
    * @param learner the worker that learns paths, or null if this one does
@@ -82,7 +81,7 @@ final class Worker implements EngineHost, Jobs.Job {
       @Nullable Worker learner) {
     this.siblings = siblings;
     this.admissions = admissions;
-    this.monitor = admissions.newMonitor();
+    this.monitor = new LoadMonitor();
     this.learner = learner;
     this.links = links;
     this.engine = new Engine(context, this);
@@ -177,10 +176,6 @@ final class Worker implements EngineHost, Jobs.Job {
         guarded(Engine::work);
         now = System.nanoTime();
       } while (now - worksUntil < 0 && engine.hasWork());
-      if (now - nextTick >= 0) {
-        nextTick = now + TICK_NANOS;
-        monitor.measured(engine.backlogMillis(), nowMillis());
-      }
       isIdle = !engine.hasWork() && events.isEmpty();
       lastRoundNanos = isIdle ? 0 : now - began;
     } while (!isIdle && now - start < TURN_NANOS);
@@ -253,19 +248,12 @@ final class Worker implements EngineHost, Jobs.Job {
   @Override
   public void sending(int node, byte[] frame) {
     long now = nowMillis();
-    monitor.sending(frame, engine.backlogMillis(), now);
     admissions.sending(node, frame, now);
   }
 
   @Override
   public int workers() {
     return admissions.workers();
-  }
-
-  @Override
-  public void worked(long query, int originNode, long millis, boolean isLong, boolean canWait) {
-    admissions.worked(
-        query, originNode, millis, isLong, canWait, monitor.takeBusyMillis(nowMillis()));
   }
 
   @Override

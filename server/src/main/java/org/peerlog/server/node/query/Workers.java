@@ -157,11 +157,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   }
 
   @Override
-  public void noteColdCrowd() {
-    admissions.noteColdCrowd();
-  }
-
-  @Override
   public void received(int node, byte[] frame) {
     try {
       if (admissions.received(node, frame)) {
@@ -179,7 +174,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
           release.run();
           try {
             engine.receive(node, frame);
-            worker.monitor().received(node, frame, worker.nowMillis());
             if (Codec.isBundle(frame)) {
               bundles.increment();
             }
@@ -191,13 +185,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void lost(int node) {
-    admissions.lost(node);
     for (Worker worker : workers) {
       worker.tell(
           node,
           "lost",
           engine -> {
-            worker.monitor().lost(node);
             engine.lost(node);
           });
     }
@@ -205,19 +197,16 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void restored(int node) {
-    admissions.setSilent(node, false);
     workers.forEach(worker -> worker.tell(node, "restored", engine -> engine.restored(node)));
   }
 
   @Override
   public void suspected(int node) {
-    admissions.setSilent(node, true);
     workers.forEach(worker -> worker.tell(node, "suspected", engine -> engine.suspected(node)));
   }
 
   @Override
   public void cleared(int node) {
-    admissions.setSilent(node, false);
     workers.forEach(worker -> worker.tell(node, "cleared", engine -> engine.cleared(node)));
   }
 
