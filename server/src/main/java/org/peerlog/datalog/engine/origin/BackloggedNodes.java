@@ -81,14 +81,14 @@ final class BackloggedNodes {
     }
     backlogs.values().removeIf(each -> now > each.avoidedUntil + MEMORY_MILLIS);
     backlogs.values().stream()
-        .filter(each -> now < each.avoidedUntil && hasRelief(each, shunned, now))
+        .filter(each -> now < each.avoidedUntil && hasRelief(each, shunned))
         .sorted(Comparator.comparingInt(each -> -each.millis))
         .limit(nodes / SHARE_OF_NODES)
         .toList()
         .forEach(each -> shunned.add(each.node));
   }
 
-  private boolean hasRelief(Backlog backlog, IntSet shunned, long now) {
+  private boolean hasRelief(Backlog backlog, IntSet shunned) {
     return backlog
         .partners
         .intStream()
