@@ -96,6 +96,11 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   }
 
   @Override
+  public void progress(long subgoals) {
+    client().progress(subgoals);
+  }
+
+  @Override
   public void rows(List<Row> rows) {
     if (isDropped) {
       return; // The summary may have been left in the middle of a row.
@@ -165,7 +170,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
         if (rest.leadingSmallNumber() == Dossiers.SUMMARY
             && ++parts % PARTS_PER_REPORT == 0
             && parts >= LONG_WALK_PARTS) {
-          client().progress(parts);
+          progress(parts);
         }
       } catch (MemoryLimitException e) {
         drop(e);

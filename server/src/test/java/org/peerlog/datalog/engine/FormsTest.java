@@ -113,10 +113,10 @@ class FormsTest {
 
   @Test
   void rulesThatAnAuditNeverReadsCostItNoMoreThanTheyCostAnyQuery() {
+    String rest = "(X):-g@c(X)" + ",g@c(X)".repeat(200) + ".";
+    int asManyAsFit = ((1 << 20) - (RULES + raw("gearbox")).length()) / ("f999" + rest).length();
     String unread =
-        IntStream.range(0, 730)
-            .mapToObj(i -> "f" + i + "(X):-g@c(X)" + ",g@c(X)".repeat(200) + ".")
-            .collect(joining());
+        IntStream.range(0, asManyAsFit).mapToObj(i -> "f" + i + rest).collect(joining());
     var forms = new Forms(BUYER, RULES + raw("gearbox") + unread);
     Forms.Result audit = upstream(forms);
     assertThat(audit.missing()).isEmpty();
