@@ -62,6 +62,10 @@ Two cures (a06f7d21) showed no gain, in two noisy turns each: charging the mappe
 
 `ProbesTest` caught each of five planted bugs: no credit, one eighth for ever, no renewal, no probe after a write, and the setting ignored.
 
+**A round reads each line once.** At first a start followed its peer's own calls too, until they left the peer or 16,384 units of fuel were spent. On bills that are 30,000 parts deep within one peer, every key cost that much.
+`all_requests_at_once.py` then found nodes at a third of a core, a minute after the last client had left, with 80% of it there. The keys below have their own turns, so a round's start now reads only its own lines.
+A written key, a known link and a probe that has arrived still descend. This came after the figures above, and after the run on 400 machines.
+
 ## Wrong guesses, and what we did not build
 
 - **We expected loops that fork to need wide probes.** Keelworks' do not, since three steps in four are thin, and a thin step pays for the next fork. The wide ones are kept, at a quarter more steps, for loops in which every part has other components too. `ProbesTest` has those.

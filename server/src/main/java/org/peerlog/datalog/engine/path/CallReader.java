@@ -52,9 +52,11 @@ final class CallReader {
    *
    * @param caller null if the peer asks by itself, which discloses nothing
    * @param most with so many, more may be missing
+   * @param descends see {@link TailCalls#of}
    */
-  Set<Call> calleesOf(PeerContext at, Call call, @Nullable Peer caller, int most) {
-    if (!(TailCalls.of(at, call, most) instanceof TailCalls calls)) {
+  Set<Call> calleesOf(
+      PeerContext at, Call call, @Nullable Peer caller, int most, boolean descends) {
+    if (!(TailCalls.of(at, call, most, descends) instanceof TailCalls calls)) {
       return Set.of();
     }
     fuel += calls.fuel();

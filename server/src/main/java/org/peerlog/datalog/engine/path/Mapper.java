@@ -245,7 +245,7 @@ public final class Mapper {
   }
 
   private Set<Call> calleesOf(PeerContext at, Call call, Peer caller) {
-    Set<Call> callees = reader.calleesOf(at, call, caller, TailCalls.MOST);
+    Set<Call> callees = reader.calleesOf(at, call, caller, TailCalls.MOST, /* descends= */ true);
     fuel -= reader.takeFuel();
     hints.counter(Hints.Event.VISITS).increment();
     visitsPaidAt = Math.clamp(visitsPaidAt, now, now + 2 * BURST_MILLIS) + MILLIS_PER_VISIT;

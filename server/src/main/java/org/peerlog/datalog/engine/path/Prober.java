@@ -170,7 +170,12 @@ final class Prober {
   private boolean takeStep() {
     if (waiting.poll() instanceof Probe probe) {
       if (context.directory().peer(probe.caller()) instanceof Peer caller) {
-        follow(callOf(probe.peer(), probe.binding()), caller, probe.depth(), probe.credit());
+        follow(
+            callOf(probe.peer(), probe.binding()),
+            caller,
+            probe.depth(),
+            probe.credit(),
+            /* isOfARound= */ false);
       }
     } else if (toRenew.hasNext()) {
       renewIfDue(toRenew.next());
@@ -188,19 +193,22 @@ final class Prober {
   private void startNext(int peer, ProbeRounds own) {
     int wide = WIDE_CREDIT_PER_STEP * deep;
     if (own.pollWritten() instanceof Value key) {
-      follow(callOf(peer, Row.of(key)), null, 0, wide);
+      follow(callOf(peer, Row.of(key)), null, 0, wide, /* isOfARound= */ false);
     } else {
       own.advance(
           now,
-          key ->
-              follow(callOf(peer, Row.of(key)), null, 0, ++chance % WIDE_ONE_IN == 0 ? wide : 0));
+          key -> {
+            int credit = ++chance % WIDE_ONE_IN == 0 ? wide : 0;
+            follow(callOf(peer, Row.of(key)), null, 0, credit, /* isOfARound= */ true);
+          });
     }
   }
 
   /**
    * @param caller null at the start
+   * @param isOfARound the peer's keys below it then have their own turns, and are not read again
    */
-  private void follow(Call call, @Nullable Peer caller, int depth, int credit) {
+  private void follow(Call call, @Nullable Peer caller, int depth, int credit, boolean isOfARound) {
     fuel -= STEP_FUEL;
     Link link = hints.mayHave(call.peer(), call.binding()) ? hints.find(call) : null;
     Date today = hints.today();
@@ -211,7 +219,9 @@ final class Prober {
     }
     hints.counter(Hints.Event.PROBES).increment();
     Set<Call> callees =
-        reader.calleesOf(at, call, caller, link == null ? credit + 2 : TailCalls.MOST);
+        link == null
+            ? reader.calleesOf(at, call, caller, credit + 2, /* descends= */ !isOfARound)
+            : reader.calleesOf(at, call, caller, TailCalls.MOST, /* descends= */ true);
     if (callees.isEmpty()) {
       return;
     }

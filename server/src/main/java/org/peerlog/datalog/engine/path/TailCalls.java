@@ -11,6 +11,7 @@ import org.peerlog.datalog.engine.evaluation.Expansion;
 import org.peerlog.datalog.engine.evaluation.Exports;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.plan.Callee;
+import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.plan.Plan;
 import org.peerlog.datalog.plan.Step;
 import org.peerlog.datalog.value.Row;
@@ -32,29 +33,32 @@ final class TailCalls implements Expansion.Handler {
   private final Set<Call> answersToo = new HashSet<>();
   private final Set<Call> own = new HashSet<>();
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+  private final @Nullable Goal passedOver;
   private Plan plan;
   private int fuel;
 
   private record Pending(Plan plan, Row binding) {}
 
-  private TailCalls(PeerContext peer, Plan plan) {
+  private TailCalls(PeerContext peer, Plan plan, @Nullable Goal passedOver) {
     this.peer = peer;
+    this.passedOver = passedOver;
     this.plan = plan;
   }
 
   /** Null unless any peer may call the goal, and it makes tail calls. */
   static @Nullable TailCalls of(PeerContext peer, Call subgoal) {
-    return of(peer, subgoal, MOST);
+    return of(peer, subgoal, MOST, /* descends= */ true);
   }
 
   /**
    * @param most it looks no further once it has found so many
+   * @param descends whether it follows the peer's calls of the same goal with other keys
    */
-  static @Nullable TailCalls of(PeerContext peer, Call subgoal, int most) {
+  static @Nullable TailCalls of(PeerContext peer, Call subgoal, int most, boolean descends) {
     if (!(Exports.planIfPublic(peer, subgoal.goal()) instanceof Plan plan && keepsAddress(plan))) {
       return null;
     }
-    var calls = new TailCalls(peer, plan);
+    var calls = new TailCalls(peer, plan, descends ? null : subgoal.goal());
     calls.pending.add(new Pending(plan, subgoal.binding()));
     calls.expandAll(Math.min(most, MOST));
     return calls;
@@ -82,7 +86,8 @@ final class TailCalls implements Expansion.Handler {
     Callee callee = ((Step.Forward) plan.callSite(callSite).step()).target().callee();
     var call = new Call(arguments.peerId(), callee.goal(), arguments.binding().copy());
     if (call.peer() == peer.id()) {
-      if (Exports.planOwnCall(peer, plan, callee) instanceof Plan next
+      if (!call.goal().equals(passedOver)
+          && Exports.planOwnCall(peer, plan, callee) instanceof Plan next
           && keepsAddress(next)
           && own.add(call)) {
         pending.add(new Pending(next, call.binding()));
