@@ -75,7 +75,7 @@ At least ten of `LoadTest`'s rows failed on it. A log of each refusal and releas
 | A light load was refused beside one giant | Each open loop was priced as a giant, and a few requests passed for a rate of arrival | A query that has reached four nodes with no long work counts as small, and a rate takes over eight | none refused |
 | A flood's keeper refused 4 of 50 bystanders | They asked before the flood was known | They go on, as later ones do | none |
 | No giant of a surge was answered | Each node led with another | Large sites go by when they were asked, which a lie can move by 1 s | 2 or 3 on each of eight graphs, where it was 0 to 3 |
-| 6 to 8 loops missed at 40 nodes with loss, after 5 to 7 s in run queues | A loop queued behind newcomers at each hop | A chain of over eight hops that has waited 0.85 s goes to the starved lane. A lie about that gains one asker's share of the lane | none; p99 6.9 and 7.5 s, where it was 8.4 |
+| 6 to 8 loops missed at 40 nodes with loss, after 5 to 7 s in run queues | A loop queued behind newcomers at each hop | A chain of over eight hops that has waited a fifth of its time goes to the starved lane. A lie about that gains one asker's share of the lane | none in four loads on the worst graph, but the slowest took 9.65 s. With 0.85 s nearly all loops shared that lane, and 16 missed; with 30%, 6 did |
 | 10× at 400 near nodes fell to 167 a second; 195 if no node is ever avoided | Origins [flipped](visits-at-the-origin.md#a-node-with-a-backlog) between two partners that were both full | A partner's longest backlog is remembered for 30 s, and must be under an eighth | 191; 182 with 10 s |
 | 1 of 3,000 refused from cold | A keeper's answer was late, probably by lost packets, and a busy origin's queries gathered | Twice its usual places may go on unanswered | none |
 | Rows left at 0.15 or 0.6 s, and the query was then late | The hub had yet to reply | No rows leave while a hub owes a reply, or the query is often queued | |

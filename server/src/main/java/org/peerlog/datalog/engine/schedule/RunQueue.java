@@ -211,8 +211,9 @@ final class RunQueue {
 
   /** A loop would otherwise queue behind newcomers at each of its sixty nodes. */
   private static boolean isOfADelayedChain(Job job) {
+    double starvedMillis = Math.max(YOUNG_MILLIS, STARVED_SHARE * job.allowedMillis());
     return job.criticalPath.hops() > CHAIN_HOPS
-        && job.criticalPath.load().queuedMillis() > YOUNG_MILLIS;
+        && job.criticalPath.load().queuedMillis() > starvedMillis;
   }
 
   private void move(Lane from, Predicate<Job> moves, long now) {

@@ -56,6 +56,7 @@ class RunQueueTest {
       open(query, new Asker(query, "auditor"));
     }
     var loop = new Job(0, AUDITOR, now + 5000);
+    loop.askedAt = now - 3000;
     loop.criticalPath = new CriticalPath(40, new Load(2000, 0));
     queue.open(loop, now);
     queue.add(loop, now);
