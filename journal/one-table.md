@@ -85,6 +85,16 @@ To see whether this round had caused that, its first commit ran beside a later o
 So the fall came before this round. The profile is now flat: visits take 20%, the origin's records 12, replication 11, sockets 8, HTTP 8, and no other step more than 5.
 Taking a record costs three times as much there as in one process. We suspect the cache that all the cores share, and have not shown it.
 
+### Three turns
+
+6d3f9a8a had a whole run, on a quiet machine and another new seed. No answer was wrong, and [the manual](../docs/performance.md#beside-neo4j) has the figures. Both systems were loaded first, and restarted on their data.
+That, the seed and the machine differ from the two turns above, so the rise is not all the code's. Each peak is the first rate tried, 95% of saturation, for 4 s. At 30 audits a second the median was 16 to 19 ms, against Neo4j's 7 to 10.
+[The lines that were kept](results/one-machine/beside-neo4j-6d3f9a8a.txt) have each trial.
+
+```sh
+tools/compare DIR --seed 731953 --cpus 0-11 --facts 1e7 --standard-rules --common-rate 30 --writes 1000 --turns 3 --seconds 4 --warm-up 90 --rivals neo4j
+```
+
 ## Rejected
 
 | option | why not |
