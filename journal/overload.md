@@ -90,6 +90,9 @@ At least ten of `LoadTest`'s rows failed on it. A log of each refusal and releas
 
 The last row leaves a busy origin with no bound but the draw, so we took eight. At 40 nodes even that made up to 25 miss, so it applies only above 48. A third keeper, a draw for queries that have started, and following a single vote each helped little or did harm.
 
+After the last change, all 40 gating rows passed. 26 of them were then run once from the unseen seed 31001, without the long overloads, and **six failed**:
+two surges, two bursts that can't fit, and both restarts. At the restarts, one audit ended with `deadline`, and two of 3,000 were refused.
+
 ## Before admission sees a query
 
 - **Clients ask again** after `Retry-After`, plus up to half as long, while a quarter of the deadline is left. With less, a query would mostly just run out.

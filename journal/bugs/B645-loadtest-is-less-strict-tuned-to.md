@@ -24,3 +24,5 @@ Each run is again held to the bounds from before those commits: on goodput, miss
 
 With `-Dload.seed=77001`, five of 53 cases failed at fae2f5a7 with the fix of B1910, of the same five kinds as [before](../booking.md): two bursts, a surge at slow nodes, and two overloads of 400 nodes. Admission was not tuned again, since those seeds would then be tuning seeds too.
 `surgesAtSlowNodesFareAsWellOnUntunedSeeds` runs the quickest of the five, and is expected to fail.
+
+On the new walk, admission was mended on the test's own seeds again. From seed 31001, [six of the 26 rows that were run fail](../overload.md#booking-on-the-new-walk).
