@@ -103,3 +103,8 @@ An origin uses nodes of its own parity, so it seldom knows a partner's backlog b
 
 The simulation has visits in every mode. A quarter of its seeds mix releases, and the limits for long walks follow `EngineLimits`, so that small graphs meet them.
 Its liar replies to others' visits and checks, adds records of others' peers to its own replies, and poses as the origin. `tools/plant-bugs` has eight more bugs.
+
+An independent review of the changed tests found two that guard less than before.
+
+- **The simulation's check that all is freed** gives memory about 11 s more in a run that had visits, since a query's end waits for the next visit. Tables keep the old limit, but their bytes are counted only at the later time. A lasting leak is still caught.
+- **The hostile member on real processes** tells its false replies only in wire 18. A forged `VisitReply` is tried in unit tests and in the simulation alone.
