@@ -4,7 +4,7 @@
 - Promises: P52
 - Tests: LoadTest
 - Kind: overload
-- Symptom: If a hundred huge audits come at once, all of them can get 429, though a few could have been answered.
+- Symptom: If a hundred huge audits come at once, all of them can get 429 late, or end with `deadline`, though a few could have been answered.
 
 ## How it showed
 
@@ -13,3 +13,5 @@ In the load simulation, once each run was held to its bound again ([B645](B645-l
 ## Cause
 
 Not traced. Those runs kept 74 and 95 audits beyond their first second, which may have shared the workers until none could finish.
+
+With stateless visits, [at 40 nodes](../overload.md#the-three-designs), 18 and 12 of a hundred ended with `deadline` on two new seeds.

@@ -4,7 +4,7 @@
 - Promises: P49, P52
 - Tests: LoadTest
 - Kind: tests
-- Symptom: `LoadTest` gates only on the seeds that admission was tuned on. On others, 5 of its 53 cases fail.
+- Symptom: `LoadTest` gates only on the seeds that admission was tuned on. On another, 6 of the 26 cases that were run fail.
 
 ## How it showed
 
