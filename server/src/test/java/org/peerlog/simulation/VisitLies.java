@@ -41,6 +41,8 @@ final class VisitLies {
         List.of(new Message.Version(peer, 1)),
         WalkEntries.write(List.of(new WalkEntries.Entry(WalkEntry.OFFER, peer, madeUp, Row.EMPTY))),
         List.of(),
+        false,
+        Visit.NONE_HELD,
         new long[] {visit.query()});
   }
 
@@ -118,6 +120,7 @@ final class VisitLies {
         List.of(),
         0,
         records,
-        paths);
+        paths,
+        null);
   }
 }

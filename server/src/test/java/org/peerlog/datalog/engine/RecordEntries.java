@@ -73,6 +73,7 @@ public final class RecordEntries {
         like.failures(),
         like.messages(),
         records,
-        paths);
+        paths,
+        like.confirmations());
   }
 }

@@ -312,6 +312,8 @@ class VisitServerTest {
         List.of(known),
         calls.toArray(),
         List.of(),
+        /* keeps= */ false,
+        Visit.NONE_HELD,
         new long[0]);
   }
 

@@ -241,6 +241,8 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
             host.pinsAt(node),
             calls.takeEntries(),
             checks,
+            /* keeps= */ false,
+            Visit.NONE_HELD,
             context.takeEndedQueries(node)));
   }
 

@@ -211,7 +211,8 @@ public final class VisitServer implements SlicedWork {
             originNode() == attempt.context.node() ? done.records().copy() : done.records(),
             hasPaths
                 ? new VisitReply.Paths(done.hints(), paths.nonce(), checked, versions, lossMillis)
-                : VisitReply.Paths.NONE);
+                : VisitReply.Paths.NONE,
+            null);
     failures.clear();
     bytesSent += sink.send(originNode(), reply);
   }

@@ -19,6 +19,11 @@ public final class Digests {
     return ByteBuffer.wrap(sha.digest()).getLong();
   }
 
+  /** It must be finished before this thread needs another. */
+  static MessageDigest ofThisThread() {
+    return SHA.get();
+  }
+
   private static MessageDigest newSha() {
     try {
       return MessageDigest.getInstance("SHA-256");

@@ -31,6 +31,11 @@ public final class RecordEntry {
   /** One of the reply's failures is this peer's. */
   public static final int FAILED = 8;
 
+  /** Beside both parts: the peer lets the origin keep the record, as one of {@link HeldRecords}. */
+  public static final int MAY_KEEP = 16;
+
+  private static final int KEEPABLE = CALLED | ANSWERED | MAY_KEEP;
+
   private final ByteReader in;
   private final ByteReader calls = Row.EMPTY.reader();
   private final int bindingWidth;
@@ -74,7 +79,7 @@ public final class RecordEntry {
     } else {
       calls.getRow(answers);
     }
-    if ((flags > (CALLED | ANSWERED) && flags != REFUSED && flags != FAILED)
+    if ((flags > (CALLED | ANSWERED) && flags != REFUSED && flags != FAILED && flags != KEEPABLE)
         || flags < 0
         || (!has(CALLED) && calls.remaining() > 0)
         || (!has(ANSWERED) && answers.length() > 0)) {

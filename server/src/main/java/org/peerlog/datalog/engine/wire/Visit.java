@@ -16,6 +16,8 @@ import org.peerlog.datalog.value.ByteWriter;
  * @param versions those that the query has of this node's peers
  * @param calls a run of {@link WalkEntry}s, with no flags but CALL and OFFER
  * @param checks of links of this node's peers
+ * @param keeps whether the origin keeps records, so that it pays the node to note their tokens
+ * @param held encoded {@link HeldRecords}, of this node's peers; empty if there are none
  * @param ended see {@link EndedQueries}
  */
 public record Visit(
@@ -30,6 +32,8 @@ public record Visit(
     List<Message.Version> versions,
     byte[] calls,
     List<Check> checks,
+    boolean keeps,
+    byte[] held,
     long[] ended)
     implements Message.OfVisit, Message.Opening {
   public static final int FIRST_WIRE_VERSION = 19;
@@ -37,8 +41,12 @@ public record Visit(
   /** So many calls may go to a node that has given no {@link VisitReply#credit} yet. */
   public static final int FIRST_CREDIT = 1024;
 
+  public static final byte[] NONE_HELD = {};
+
   // The bits of the flags. A part that a later version adds is to have one, and to come last.
   private static final int IS_LONG = 1;
+  private static final int KEEPS = 2;
+  private static final int HAS_HELD = 4;
 
   /**
    * @param period that of the hint which named the link
@@ -46,19 +54,23 @@ public record Visit(
   public record Check(int period, SubgoalId link) {}
 
   void writeTo(ByteWriter out) {
-    out.putVarint(id).putVarint(isLong ? IS_LONG : 0).putBytes(terms);
+    int flags = (isLong ? IS_LONG : 0) | (keeps ? KEEPS : 0) | (held.length > 0 ? HAS_HELD : 0);
+    out.putVarint(id).putVarint(flags).putBytes(terms);
     Fields.put(criticalPath, out).putVarint(millisLeft).putBytes(shape);
     PeerCodec.encodeVersions(versions, out);
     out.putBytes(calls).putVarint(checks.size());
     for (Check check : checks) {
       check.link.writeTo(out.putVarint(check.period));
     }
+    if (held.length > 0) {
+      out.putBytes(held);
+    }
     EndedQueries.write(ended, out);
   }
 
   static Visit readFrom(long query, long attempt, ByteReader in) {
     int id = in.getInt();
-    int flags = in.getInt(IS_LONG);
+    int flags = in.getInt(IS_LONG | KEEPS | HAS_HELD);
     return new Visit(
         query,
         attempt,
@@ -71,6 +83,8 @@ public record Visit(
         PeerCodec.versions(in),
         in.getBytes(),
         Fields.list(in, () -> new Check(in.getInt(), SubgoalId.readFrom(in))),
+        (flags & KEEPS) != 0,
+        (flags & HAS_HELD) == 0 ? NONE_HELD : in.getBytes(),
         EndedQueries.read(in));
   }
 }

@@ -1,6 +1,7 @@
 package org.peerlog.datalog.engine.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -16,6 +17,7 @@ import org.peerlog.datalog.value.Row;
  * @param failures of peers whose version is gone, or that are out of fuel
  * @param messages between pairs of peers, as if no two shared a node
  * @param records a run of {@link RecordEntry}s
+ * @param confirmations null unless the visit has held records
  */
 public record VisitReply(
     long query,
@@ -27,7 +29,8 @@ public record VisitReply(
     List<Message.Failure> failures,
     int messages,
     Row records,
-    Paths paths)
+    Paths paths,
+    @Nullable Confirmations confirmations)
     implements Message.OfVisit {
 
   /**
@@ -53,13 +56,15 @@ public record VisitReply(
 
   // The bits of the flags. A part that a later version adds is to have one, and to come last.
   private static final int HAS_PATHS = 1;
+  private static final int HAS_CONFIRMATIONS = 2;
 
   /**
    * @param packed the records, which may have been compressed
    */
   void writeTo(ByteWriter out, Row packed) {
     boolean hasPaths = !paths.equals(Paths.NONE);
-    out.putVarint(visit).putVarint(hasPaths ? HAS_PATHS : 0);
+    out.putVarint(visit)
+        .putVarint((hasPaths ? HAS_PATHS : 0) | (confirmations == null ? 0 : HAS_CONFIRMATIONS));
     Fields.put(criticalPath, out).putVarint(credit - 1);
     PeerCodec.encodePeerWork(peers, out);
     PeerCodec.encodeFailures(failures, out);
@@ -74,11 +79,14 @@ public record VisitReply(
       PeerCodec.encodeCheckedVersions(paths.versions, out);
       out.putVarint(paths.lossMillis);
     }
+    if (confirmations != null) {
+      confirmations.writeTo(out);
+    }
   }
 
   static VisitReply readFrom(long query, long attempt, ByteReader in) {
     int visit = in.getInt();
-    int flags = in.getInt(HAS_PATHS);
+    int flags = in.getInt(HAS_PATHS | HAS_CONFIRMATIONS);
     CriticalPath criticalPath = Fields.criticalPath(in);
     int credit = 1 + in.getInt(Integer.MAX_VALUE - 1);
     List<Message.PeerWork> peers = PeerCodec.peerWork(in);
@@ -91,7 +99,17 @@ public record VisitReply(
     }
     Paths paths = (flags & HAS_PATHS) == 0 ? Paths.NONE : readPaths(in);
     return new VisitReply(
-        query, attempt, visit, criticalPath, credit, peers, failures, messages, records, paths);
+        query,
+        attempt,
+        visit,
+        criticalPath,
+        credit,
+        peers,
+        failures,
+        messages,
+        records,
+        paths,
+        (flags & HAS_CONFIRMATIONS) == 0 ? null : Confirmations.readFrom(in));
   }
 
   private static Paths readPaths(ByteReader in) {
