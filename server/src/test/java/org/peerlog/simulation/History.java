@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.store.Generations;
+import org.peerlog.datalog.store.KeyHashes;
 import org.peerlog.datalog.store.Page;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.UnreadableException;
@@ -153,6 +154,16 @@ final class History {
               (int) Math.min(version, otherVersion) + 1, (int) Math.max(version, otherVersion) + 1)
           .stream()
           .noneMatch(between -> between.written().contains(keyHash));
+    }
+
+    @Override
+    public boolean areGroupsUnchanged(long groups, long otherVersion) {
+      return versions
+          .subList(
+              (int) Math.min(version, otherVersion) + 1, (int) Math.max(version, otherVersion) + 1)
+          .stream()
+          .flatMap(between -> between.written().stream())
+          .noneMatch(keyHash -> (groups & 1L << KeyHashes.groupOf(keyHash)) != 0);
     }
 
     /** Like a store, it knows only of small writes. */

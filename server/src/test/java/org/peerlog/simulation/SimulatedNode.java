@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.Engine;
 import org.peerlog.datalog.engine.EngineHost;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.evaluation.RecordTokens;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.path.PathSettings;
@@ -107,7 +109,8 @@ final class SimulatedNode implements EngineHost, Links, Seals {
                 budget,
                 // From a cache that holds next to nothing, to one that seldom drops an entry.
                 new ExpansionCache(id % 4 == 3 ? 256 << id % 7 : 1 << 17, id),
-                hints());
+                hints(),
+                new RecordTokens(id % 3 == 2 ? 256 * (id % 4) : 1 << 16, Set.of()));
     memoryBytes = tuning.memoryBytes();
     memory = new MemoryBudget(memoryBytes);
     engine = new Engine(context.apply(memory), this);

@@ -53,7 +53,8 @@ public final class DisclosuresCommand implements Callable<Integer> {
             "Version",
             "Bindings",
             "Tuples",
-            "Query"),
+            "Query",
+            "Confirmed"),
         lines.stream().limit(limit).map(DisclosuresCommand::row).toList());
     String placement = copies.getFirst().get("/placement").path("placement").asText();
     if (copies.size() < Placement.read(placement).hosts().size()) {
@@ -74,6 +75,7 @@ public final class DisclosuresCommand implements Callable<Integer> {
         line.path("version").asText(),
         line.path("bindings").asLong(),
         line.path("tuples").asLong(),
-        line.path("query").asText());
+        line.path("query").asText(),
+        line.path("confirmed").asText());
   }
 }

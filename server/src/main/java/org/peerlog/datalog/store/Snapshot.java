@@ -190,6 +190,15 @@ public interface Snapshot {
     return false;
   }
 
+  /**
+   * As {@link #isUnchanged}, for all the reads of whole groups of relations.
+   *
+   * @param groups a bit for each, by {@link KeyHashes#groupOf}
+   */
+  default boolean areGroupsUnchanged(long groups, long otherVersion) {
+    return groups == 0 || otherVersion == version();
+  }
+
   /** As {@link #prefetch}, for what {@link #isValueUnchanged} needs. */
   default long prefetchChanges(int valueHash) {
     return 0;

@@ -161,6 +161,30 @@ public final class Settings {
               65_536,
               "With more nodes than this, small batches go sealed by way of the origin."));
 
+  public static final Setting<Long> CONFIRM_MEMORY =
+      add(
+          bytes(
+              "confirm.memory",
+              "0",
+              0,
+              "Memory outside the heap for confirming what customers have kept, at 32 bytes a"
+                  + " part. 0: an eighth of the heap's size. At most half of that size is used."));
+
+  // It keeps a peer's bills off the disks of customers that follow the protocol. It is off because
+  // they can save any answer anyway, and each of their nights then costs this peer what the first
+  // did. Turn it on, at all of the peer's nodes, if a contract forbids such copies. See
+  // journal/kept-tables.md.
+  public static final Setting<List<String>> CONFIRM_OPT_OUT =
+      add(
+          new Setting<>(
+              "confirm.opt-out",
+              "[]",
+              "The peers on this node whose answers other nodes are not to keep. They are sent in"
+                  + " full each time.",
+              "a list of peers' names",
+              Config::getStringList,
+              _ -> true));
+
   public static final Setting<Long> PATHS_MEMORY =
       add(
           bytes(

@@ -9,6 +9,7 @@ public sealed interface Disclosed {
    * What one query took from one relation, through one peer's calls.
    *
    * @param version the one that it read, or 0 if that is not known
+   * @param confirmed how many of the bindings had their tuples only confirmed
    */
   record Entry(
       long timeMillis,
@@ -19,7 +20,8 @@ public sealed interface Disclosed {
       String asker,
       String relation,
       long bindings,
-      long tuples)
+      long tuples,
+      long confirmed)
       implements Disclosed {}
 
   /**

@@ -20,9 +20,11 @@ import org.peerlog.datalog.value.ByteWriter;
 final class DisclosureBlock {
   static final int HEADER_BYTES = 1 + 4 + 4 + 8 + 4;
   private static final int CHECKSUM_AT = HEADER_BYTES - 4;
-  private static final byte FORMAT = 3;
+  private static final byte FORMAT = 4;
+  private static final byte FIRST_WITH_VERSIONS = 3;
+  private static final byte FIRST_WITH_CONFIRMED = 4;
 
-  /** Its entries have no caller. Neither they nor those of format 2 have a version. */
+  /** Its entries have no caller. */
   private static final byte OLDEST_FORMAT = 1;
 
   private final long startMillis;
@@ -43,13 +45,15 @@ final class DisclosureBlock {
     putName(disclosure.origin().name());
     putName(disclosure.asker());
     putName(disclosure.relation());
-    body.putVarint(disclosure.bindings()).putVarint(disclosure.tuples());
+    body.putVarint(disclosure.bindings())
+        .putVarint(disclosure.tuples())
+        .putVarint(disclosure.confirmed());
   }
 
   void add(Disclosed.Entry entry) {
     begin(entry.timeMillis(), entry.query(), entry.version());
     List.of(entry.caller(), entry.origin(), entry.asker(), entry.relation()).forEach(this::putName);
-    body.putVarint(entry.bindings()).putVarint(entry.tuples());
+    body.putVarint(entry.bindings()).putVarint(entry.tuples()).putVarint(entry.confirmed());
   }
 
   private void begin(long timeMillis, long query, long version) {
@@ -97,13 +101,14 @@ final class DisclosureBlock {
                 : new Disclosed.Entry(
                     startMillis + time - 1,
                     in.getLong(),
-                    file[at] < FORMAT ? 0 : in.getVarint(),
+                    file[at] < FIRST_WITH_VERSIONS ? 0 : in.getVarint(),
                     file[at] == OLDEST_FORMAT ? "" : getName(in, names),
                     getName(in, names),
                     getName(in, names),
                     getName(in, names),
                     in.getVarint(),
-                    in.getVarint()));
+                    in.getVarint(),
+                    file[at] < FIRST_WITH_CONFIRMED ? 0 : in.getVarint()));
       }
       return decoded;
     }

@@ -53,6 +53,7 @@ final class DisclosureTotals {
         earlier.asker().equals(later.asker()) ? later.asker() : SEVERAL,
         later.relation(),
         earlier.bindings() + later.bindings(),
-        earlier.tuples() + later.tuples());
+        earlier.tuples() + later.tuples(),
+        earlier.confirmed() + later.confirmed());
   }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.peerlog.datalog.engine.evaluation.RecordTokens;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.datalog.memory.MemoryBudget;
@@ -78,7 +79,10 @@ final class Budget {
         requests,
         bytes(Settings.QUERY_CACHE, Math.min(heapBytes / 5, MOST_FOR_CACHE_BYTES)),
         folder.get(Settings.QUERY_SORT_ABOVE),
-        hints);
+        hints,
+        new RecordTokens(
+            Math.min(bytes(Settings.CONFIRM_MEMORY, heapBytes / 8), heapBytes / 2),
+            Set.copyOf(folder.get(Settings.CONFIRM_OPT_OUT))));
   }
 
   HttpLimits http() {

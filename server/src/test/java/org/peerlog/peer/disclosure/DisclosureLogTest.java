@@ -63,7 +63,8 @@ class DisclosureLogTest {
       record(log, 1, 1);
       assertThat(readAll(log, 10))
           .containsExactly(
-              entry(1), new Disclosed.Entry(42, 0, 0, "acme", "smelt", "auditor0", "source", 2, 3));
+              entry(1),
+              new Disclosed.Entry(42, 0, 0, "acme", "smelt", "auditor0", "source", 2, 3, 0));
     }
   }
 
@@ -269,13 +270,13 @@ class DisclosureLogTest {
     for (long n = first; n < first + count; n++) {
       log.record(
           new Disclosures.Disclosure(
-              n, ACME, n % 5, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n));
+              n, ACME, n % 5, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n, n % 7 / 2));
     }
   }
 
   private static Disclosed entry(long n) {
     return new Disclosed.Entry(
-        42, n, n % 5, "acme", "smelt", "auditor" + n % 3, "source", n % 7, n);
+        42, n, n % 5, "acme", "smelt", "auditor" + n % 3, "source", n % 7, n, n % 7 / 2);
   }
 
   private static List<Disclosed> readAll(DisclosureLog log, int pageSize) throws IOException {

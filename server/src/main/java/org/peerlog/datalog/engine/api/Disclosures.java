@@ -13,6 +13,8 @@ public interface Disclosures {
    *     authenticated.
    * @param bindings how many were asked about
    * @param tuples how many answers left the peer
+   * @param confirmed for how many of the bindings the caller had the tuples already, and was only
+   *     told that they still hold
    */
   record Disclosure(
       long query,
@@ -23,9 +25,24 @@ public interface Disclosures {
       String asker,
       String relation,
       long bindings,
-      long tuples) {
+      long tuples,
+      long confirmed) {
+    public Disclosure(
+        long query,
+        Peer peer,
+        long version,
+        Peer caller,
+        Peer origin,
+        String asker,
+        String relation,
+        long bindings,
+        long tuples) {
+      this(query, peer, version, caller, origin, asker, relation, bindings, tuples, 0);
+    }
+
     public Disclosure withAsker(String name) {
-      return new Disclosure(query, peer, version, caller, origin, name, relation, bindings, tuples);
+      return new Disclosure(
+          query, peer, version, caller, origin, name, relation, bindings, tuples, confirmed);
     }
   }
 

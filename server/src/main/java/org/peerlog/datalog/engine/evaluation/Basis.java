@@ -50,16 +50,9 @@ final class Basis {
     long version = entry.getVarint();
     boolean isSame = version == snapshot.version();
     int header = entry.getFixedInt();
-    int valuePart = KeyHashes.valuePart(header);
     int ofValue = header >>> KeyHashes.VALUE_BITS;
-    if (isSame || snapshot.isValueUnchanged(valuePart, version)) {
-      entry.skip(ofValue);
-    } else {
-      for (int i = 0; i < ofValue; i++) {
-        if (!snapshot.isUnchanged(entry.getByte() << KeyHashes.VALUE_BITS | valuePart, version)) {
-          return false;
-        }
-      }
+    if (!holdsForValue(snapshot, version, KeyHashes.valuePart(header), ofValue, entry)) {
+      return false;
     }
     for (int left = entry.getInt(); left > 0; left--) {
       int keyHash = entry.getFixedInt();
@@ -68,6 +61,47 @@ final class Basis {
       }
     }
     peer.countFacts(entry.getInt());
+    return true;
+  }
+
+  /**
+   * Reads one, and writes its <i>outline</i>, which many subgoals share. It lacks the version and
+   * the binding's value, and knows the other lookups only by the groups of their relations.
+   */
+  static ByteWriter outline(ByteReader entry, ByteWriter out) {
+    var _ = entry.getVarint();
+    int ofValue = entry.getFixedInt() >>> KeyHashes.VALUE_BITS;
+    out.putByte(ofValue).putRaw(entry.getRow(ofValue));
+    long groups = 0;
+    for (int left = entry.getInt(); left > 0; left--) {
+      groups |= 1L << KeyHashes.groupOf(entry.getFixedInt());
+    }
+    return out.putLong(groups).putVarint(entry.getInt());
+  }
+
+  /** As {@link #holdsAt}, but it says no after any write to a relation of the other lookups. */
+  static boolean outlineHoldsAt(PeerContext peer, long version, Row binding, ByteReader outline) {
+    Snapshot snapshot = peer.snapshot;
+    int valuePart = KeyHashes.valuePart(KeyHashes.ofFirstValue(binding));
+    if (!holdsForValue(snapshot, version, valuePart, outline.getByte(), outline)
+        || !snapshot.areGroupsUnchanged(outline.getLong(), version)) {
+      return false;
+    }
+    peer.countFacts(outline.getInt());
+    return true;
+  }
+
+  private static boolean holdsForValue(
+      Snapshot snapshot, long version, int valuePart, int count, ByteReader topBytes) {
+    if (version == snapshot.version() || snapshot.isValueUnchanged(valuePart, version)) {
+      topBytes.skip(count);
+      return true;
+    }
+    for (int i = 0; i < count; i++) {
+      if (!snapshot.isUnchanged(topBytes.getByte() << KeyHashes.VALUE_BITS | valuePart, version)) {
+        return false;
+      }
+    }
     return true;
   }
 }

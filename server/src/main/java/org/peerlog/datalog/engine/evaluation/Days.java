@@ -37,6 +37,10 @@ record Days(int first, int last) {
     return equals(ALL) ? out.putByte(0) : out.putByte(1).putFixedInt(first).putFixedInt(last);
   }
 
+  static Days readFrom(ByteReader in) {
+    return in.getByte() == 0 ? ALL : new Days(in.getFixedInt(), in.getFixedInt());
+  }
+
   /** Reads what {@link #writeTo} wrote, or part of it if the answer is no. */
   static boolean include(Date today, ByteReader in) {
     return in.getByte() == 0

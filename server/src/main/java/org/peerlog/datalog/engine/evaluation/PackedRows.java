@@ -25,6 +25,7 @@ final class PackedRows {
   private final long[] surplus;
 
   private final Row view = new Row();
+  private final ByteReader counts = view.reader();
 
   private PackedRows(Goal goal, List<Integer> widths) {
     this.adornment = goal.adornment();
@@ -65,7 +66,8 @@ final class PackedRows {
   }
 
   /** As {@link #count} for each of so many answers, by what {@link #writeCounts} wrote of them. */
-  void addCounts(ByteReader counts, int answers) {
+  void addCounts(Row written, int answers) {
+    counts.wrap(written);
     for (int i = 0; counts.remaining() > 0; i++) {
       surplus[i] += counts.getInt() - answers;
     }

@@ -35,6 +35,9 @@ public final class RecordFinder {
   private final long seed;
   private long fuelToWaste;
 
+  /** Where the last record's days begin in the workspace's entry, or -1 if it has none. */
+  private int groundsAt = -1;
+
   /**
    * Both plans must have been allowed by {@link Exports}.
    *
@@ -89,11 +92,12 @@ public final class RecordFinder {
     if (workspace.remembered(placeOf(hash, told), keyStart) instanceof ByteReader in
         && in.getByte() == wanted
         && in.getRow(workspace.view).equals(binding)
-        && in.getRow(workspace.view).equals(told)
-        && Days.include(peer.query.today, in)
-        && Basis.holdsAt(peer, in)) {
-      workspace.countHit();
-      return workspace.record.read(in, workspace.entry.array(), 0);
+        && in.getRow(workspace.view).equals(told)) {
+      groundsAt = in.position();
+      if (Days.include(peer.query.today, in) && Basis.holdsAt(peer, in)) {
+        workspace.countHit();
+        return workspace.record.read(in, workspace.entry.array(), 0);
+      }
     }
     return null;
   }
@@ -124,15 +128,28 @@ public final class RecordFinder {
       usage.releaseMemory();
     }
     peer.countFacts(usage.factsRead);
+    groundsAt = -1;
     if (usage.isRepeatable
         && binding.length() + told.length() + body.size() < ExpansionCache.LARGEST_ENTRY_BYTES) {
       ByteWriter entry = workspace.newEntry(keyStart).putByte(wanted).putRow(binding).putRow(told);
+      groundsAt = entry.size();
       usage.days.writeTo(entry);
       workspace.cache.put(
           placeOf(hash, told),
           Basis.write(usage, peer.snapshot.version(), binding, entry).putRaw(body.asRow()));
     }
     return workspace.record.read(body.asRow().reader(), body.array(), usage.fuel);
+  }
+
+  /** The {@link Days} and the {@link Basis} of the record last given, if they are known. */
+  @Nullable ByteReader lastGrounds() {
+    ByteWriter entry = workspace.entry;
+    return groundsAt < 0 ? null : new ByteReader(entry.array(), groundsAt, entry.size());
+  }
+
+  /** A secret hash of the peer's history, its rules and the walk's shape. */
+  long keyHash() {
+    return new Row(keyStart, 0, keyStart.length).hash(workspace.seed() + peer.id());
   }
 
   private void solve(int wanted, Row binding, Row told, Usage usage, ByteWriter body) {

@@ -21,7 +21,6 @@ public final class SubgoalRecord {
   static final int NEEDS_CALL = 4;
 
   private final Row packedCounts = new Row();
-  private final ByteReader counts = packedCounts.reader();
   private final Row second = new Row();
   private final Row calls = new Row();
   private final Row binding = new Row();
@@ -86,6 +85,11 @@ public final class SubgoalRecord {
     }
   }
 
+  /** As {@link #writeTo} writes it, without the length. It must have both calls and answers. */
+  Row whole() {
+    return new Row(calls.bytes(), from, calls.to());
+  }
+
   public int callee() {
     return callee;
   }
@@ -104,8 +108,8 @@ public final class SubgoalRecord {
   }
 
   /** See {@link PackedRows#writeCounts}. */
-  ByteReader packedCounts() {
-    return counts.wrap(packedCounts);
+  Row packedCounts() {
+    return packedCounts;
   }
 
   /** The {@link RemoteCall} without which the second call can't be answered, if there is one. */

@@ -11,6 +11,7 @@ public final class Taken {
   private final @Nullable PackedRows packed;
   private long bindings;
   private long tuples;
+  private long confirmed;
 
   public Taken(int caller, Plan plan) {
     this.caller = caller;
@@ -34,6 +35,17 @@ public final class Taken {
     bindings++;
   }
 
+  /** How many of the bindings had their tuples only confirmed, and not sent again. */
+  public long confirmed() {
+    return confirmed;
+  }
+
+  public void addConfirmed(int tuplesConfirmed) {
+    bindings++;
+    confirmed++;
+    tuples += tuplesConfirmed;
+  }
+
   public void addTuples(int more) {
     tuples += more;
   }
@@ -52,6 +64,12 @@ public final class Taken {
     }
   }
 
+  public void unpackAll(RecordSummary record) {
+    if (packed != null) {
+      packed.addCounts(record.packedCounts(), record.answerCount());
+    }
+  }
+
   /**
    * How many rows of a relation the tuples held. Ask once, before {@link #logged}.
    *
@@ -64,5 +82,6 @@ public final class Taken {
   public void logged() {
     bindings = 0;
     tuples = 0;
+    confirmed = 0;
   }
 }

@@ -1,11 +1,8 @@
 package org.peerlog.datalog.engine.site;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.evaluation.SubgoalRecord;
 import org.peerlog.datalog.engine.path.Call;
@@ -24,16 +21,16 @@ import org.peerlog.datalog.value.Row;
  */
 final class CheckedRecords implements SitePaths.RecordSource {
   private static final int BOTH = WalkEntry.CALL | WalkEntry.OFFER;
-  private static final int PEER_BYTES = 512;
 
   private final SiteOpening attempt;
   private final WalkPeers walk;
   private final Agenda agenda;
-  private final Int2ObjectMap<WalkPeer> checked = new Int2ObjectOpenHashMap<>(2);
+  private final boolean originKeeps;
 
   private record Due(int place, Row binding) {}
 
-  CheckedRecords(SiteOpening attempt, WalkPeers walk, Agenda agenda) {
+  CheckedRecords(SiteOpening attempt, WalkPeers walk, Agenda agenda, boolean originKeeps) {
+    this.originKeeps = originKeeps;
     this.attempt = attempt;
     this.walk = walk;
     this.agenda = agenda;
@@ -44,7 +41,7 @@ final class CheckedRecords implements SitePaths.RecordSource {
     if (!link.goal().equals(walk.shape.goal())) {
       return null;
     }
-    WalkPeer at = checked.computeIfAbsent(peer.id(), _ -> open(peer));
+    WalkPeer at = walk.openChecked(peer);
     if (!at.isOpen() || attempt.reached.contains(at.id, link.binding())) {
       return null;
     }
@@ -58,12 +55,11 @@ final class CheckedRecords implements SitePaths.RecordSource {
       SubgoalRecord record = at.records.find(BOTH, due.binding, Row.EMPTY);
       agenda.spend(record.fuel());
       int bytes = LinkRecords.FRAMING_BYTES + out.size() + record.length();
-      if (bytes > mostBytes || !record.hasCalls() || !areOpen(record)) {
+      if (bytes > mostBytes || !walk.mayGiveCalls(record)) {
         break;
       }
       var _ = attempt.reached.add(at.id, due.binding);
-      int answered = record.answers() == null ? 0 : RecordEntry.ANSWERED;
-      RecordEntry.begin(out, RecordEntry.CALLED | answered, due.place - lastPlace - 1);
+      RecordEntry.begin(out, at.flagsOf(record, originKeeps), due.place - lastPlace - 1);
       record.writeTo(out, /* withCalls= */ true);
       lastPlace = due.place;
       int firstPlace = places;
@@ -74,27 +70,10 @@ final class CheckedRecords implements SitePaths.RecordSource {
         }
       }
       at.countCalled(places - firstPlace, /* wasAsked= */ due.place == 0);
-      if (answered != 0) {
+      if (record.answers() != null) {
         at.countAnswered(record);
       }
     }
-    peer.repeatEpoch();
-    return out.size() == 0
-        ? null
-        : new LinkRecords(peer.takeWork().writtenAt(peer.writtenSeconds()), out.asRow());
-  }
-
-  private WalkPeer open(PeerContext peer) {
-    attempt.evaluation.memory().reserve(PEER_BYTES);
-    return new WalkPeer(peer, walk.shape, attempt.evaluation);
-  }
-
-  private boolean areOpen(SubgoalRecord record) {
-    while (record.nextCall()) {
-      if (!(attempt.directory.peer(record.callee()) instanceof Peer to) || walk.isDirect(to)) {
-        return false;
-      }
-    }
-    return true;
+    return out.size() == 0 ? null : new LinkRecords(at.takeCheckedWork(), out.asRow());
   }
 }

@@ -346,7 +346,7 @@ final class LocalPeers {
   void disclose(List<Call> onlyChecked) {
     for (Call call : onlyChecked) {
       Peer peer = requireNonNull(directory.peer(call.peer()));
-      disclose(peer, 0, query.origin(), call.goal().relation(), 1, _ -> 0);
+      disclose(peer, 0, query.origin(), call.goal().relation(), 1, 0, _ -> 0);
     }
     checked.values().forEach(this::disclose);
     for (PeerTables each : peers.values()) {
@@ -361,6 +361,7 @@ final class LocalPeers {
             origin.peer(),
             read.relation(),
             read.bindings(),
+            0,
             _ -> read.tuples());
       }
       own.logged();
@@ -377,10 +378,11 @@ final class LocalPeers {
       if (steps.containsKey(relation)) { // An answer is the last step of its own proof.
         steps.merge(relation, -taken.takeRowsOf(0), Long::sum);
       }
-      disclose(peer, version, caller, relation, taken.bindings(), taken::takeRowsOf);
+      disclose(
+          peer, version, caller, relation, taken.bindings(), taken.confirmed(), taken::takeRowsOf);
       taken.logged();
     }
-    steps.forEach((shown, rows) -> disclose(peer, version, query.origin(), shown, 0, _ -> rows));
+    steps.forEach((shown, rows) -> disclose(peer, version, query.origin(), shown, 0, 0, _ -> rows));
   }
 
   /**
@@ -392,6 +394,7 @@ final class LocalPeers {
       Peer caller,
       String relation,
       long bindings,
+      long confirmed,
       IntToLongFunction rows) {
     List<String> shown = ProgramExtension.installed().writtenNames(relation);
     for (int i = 0; i < shown.size(); i++) {
@@ -412,7 +415,8 @@ final class LocalPeers {
                   terms.token(),
                   written,
                   bindings,
-                  tuples));
+                  tuples,
+                  confirmed));
     }
   }
 }

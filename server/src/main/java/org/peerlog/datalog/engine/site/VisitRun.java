@@ -13,6 +13,8 @@ import org.peerlog.datalog.engine.evaluation.SubgoalRecord;
 import org.peerlog.datalog.engine.evaluation.Workspace;
 import org.peerlog.datalog.engine.path.SitePaths;
 import org.peerlog.datalog.engine.table.Agenda;
+import org.peerlog.datalog.engine.wire.Confirmations;
+import org.peerlog.datalog.engine.wire.HeldRecords;
 import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.WalkEntry;
@@ -71,6 +73,7 @@ final class VisitRun {
   private final long fullFuel;
   private final long fuelBefore;
   private final WalkEntry unread;
+  private final @Nullable Confirmer confirmer;
   private final VisitBuffers buffers = VisitBuffers.take();
   private final ByteWriter out = buffers.reply;
   private final List<byte[]> hints = new ArrayList<>(0);
@@ -110,6 +113,7 @@ final class VisitRun {
     fullFuel = (long) REPORTS_OF_FUEL * limits.flushFuel();
     fuelBefore = agenda.spent();
     unread = new WalkEntry(visit.calls(), visit.calls().length, walk.shape.bindingWidth());
+    confirmer = visit.held().length == 0 ? null : new Confirmer(visit, context);
   }
 
   /**
@@ -123,14 +127,37 @@ final class VisitRun {
         readCall();
       } else if (paths.hasWork()) {
         answerCheck();
-      } else {
+      } else if (hasCallsToRun()) {
         runGroup();
+      } else if (hasHeldToExamine()) {
+        requireNonNull(confirmer).advance();
       }
-      if (listed >= 0 && !paths.hasWork() && (head == tail || (head > 0 && isFull()))) {
+      if (listed >= 0 && !paths.hasWork() && !hasCallsToRun() && !hasHeldToExamine()) {
         return true;
       }
     } while (agenda.hasFuel());
     return false;
+  }
+
+  private boolean hasCallsToRun() {
+    return head < tail && (head == 0 || !isFull());
+  }
+
+  private boolean hasHeldToExamine() {
+    return confirmer != null
+        && confirmer.hasWork()
+        && (confirmer.examined() == 0 || agenda.spent() - fuelBefore < fullFuel);
+  }
+
+  /** Ask once. Its credit is for as many as would take a reply's fuel, if they are like these. */
+  @Nullable Confirmations confirmations() {
+    return confirmer == null
+        ? null
+        : confirmer.finish(
+            Math.clamp(
+                (long) (0.9 * confirmer.examined() * fullFuel / confirmer.fuel()),
+                1,
+                HeldRecords.MOST));
   }
 
   /** They are valid until it is closed. */
@@ -144,9 +171,7 @@ final class VisitRun {
 
   /** As many calls as would fill a reply, if they are like these. A busy node gives fewer. */
   int credit(int busyPercent) {
-    double used =
-        Math.max(
-            (double) out.size() / fullBytes, (double) (agenda.spent() - fuelBefore) / fullFuel);
+    double used = Math.max((double) out.size() / fullBytes, (double) fuelOfCalls() / fullFuel);
     double fitting = head == 0 ? Visit.FIRST_CREDIT : Math.min(MOST_CREDIT, 0.9 * head / used);
     fitting = isFull() ? fitting : Math.max(fitting, LEAST_USUAL_CREDIT);
     return (int) Math.max(1, fitting * (1 - 0.0075 * Math.min(100, busyPercent)));
@@ -162,7 +187,11 @@ final class VisitRun {
   }
 
   private boolean isFull() {
-    return out.size() >= fullBytes || agenda.spent() - fuelBefore >= fullFuel;
+    return out.size() >= fullBytes || fuelOfCalls() >= fullFuel;
+  }
+
+  private long fuelOfCalls() {
+    return agenda.spent() - fuelBefore - (confirmer == null ? 0 : confirmer.fuel());
   }
 
   private void readCall() {
@@ -190,7 +219,8 @@ final class VisitRun {
   private void answerCheck() {
     pathBytes +=
         paths.answerCheck(
-            (peer, check) -> peers.runCheck(peer, check, agenda), walk.checkedRecords());
+            (peer, check) -> peers.runCheck(peer, check, agenda),
+            new CheckedRecords(attempt, walk, agenda, visit.keeps()));
     agenda.spend(SitePaths.STEP_FUEL);
     if (pathBytes > FULL_REPLY_BYTES) {
       paths.dropChecks();
@@ -242,6 +272,7 @@ final class VisitRun {
   private void run(WalkPeer at, long hash) {
     int parts = queue[INTS * head + PARTS] & BOTH;
     SubgoalRecord record = at.records.remembered(parts, bindingAt(head), hash, Row.EMPTY);
+    boolean wasRemembered = record != null;
     if (record == null) {
       agenda.workFor(at.id);
       record = at.records.make(parts, binding, hash, Row.EMPTY);
@@ -251,14 +282,17 @@ final class VisitRun {
 
     int answered = record.answers() == null ? 0 : RecordEntry.ANSWERED;
     int start = out.size();
+    int flags = at.flagsOf(record, visit.keeps());
     boolean isCalled = record.hasCalls();
     if (isCalled) {
-      record.writeTo(beginEntry(answered | RecordEntry.CALLED), /* withCalls= */ true);
+      record.writeTo(beginEntry(flags), /* withCalls= */ true);
       isCalled = takeCalls(at, record);
     }
     if (!isCalled) {
       out.truncate(start);
       record.writeTo(beginEntry(answered), /* withCalls= */ false);
+    } else if (visit.isLong() && (flags & RecordEntry.MAY_KEEP) != 0) {
+      at.tokens().noteIfNew(bindingAt(head), record, wasRemembered); // The cache may not last.
     }
     if (answered != 0) {
       at.countAnswered(record);

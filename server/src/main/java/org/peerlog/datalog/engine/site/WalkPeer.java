@@ -7,8 +7,13 @@ import org.peerlog.datalog.engine.evaluation.Exports;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.evaluation.QueryContext;
 import org.peerlog.datalog.engine.evaluation.RecordFinder;
+import org.peerlog.datalog.engine.evaluation.RecordSummary;
+import org.peerlog.datalog.engine.evaluation.RecordTokens;
 import org.peerlog.datalog.engine.evaluation.SubgoalRecord;
 import org.peerlog.datalog.engine.evaluation.Taken;
+import org.peerlog.datalog.engine.evaluation.TokenFinder;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.WalkShape;
 import org.peerlog.datalog.plan.Continuation;
 import org.peerlog.datalog.plan.Plan;
@@ -28,7 +33,13 @@ final class WalkPeer {
   /** Null unless everybody may make the query's second call. */
   private final @Nullable Taken answers;
 
-  WalkPeer(PeerContext peer, WalkShape shape, QueryContext query) {
+  /** Null unless origins may keep its whole records. */
+  private final @Nullable RecordTokens allTokens;
+
+  private @Nullable TokenFinder tokens;
+
+  WalkPeer(PeerContext peer, WalkShape shape, SiteOpening attempt) {
+    QueryContext query = attempt.evaluation;
     this.peer = peer;
     id = peer.id();
     origin = query.origin().id();
@@ -41,6 +52,29 @@ final class WalkPeer {
     records = new RecordFinder(peer, open, second, continuation.binding());
     calls = walked == null ? null : takenBy(query, walked);
     answers = second == null ? null : takenBy(query, second);
+    RecordTokens ofNode = attempt.context.tokens();
+    allTokens = open != null && second != null && ofNode.mayBeKept(peer.peer()) ? ofNode : null;
+  }
+
+  boolean mayBeKept() {
+    return allTokens != null;
+  }
+
+  /** Its records {@link #mayBeKept}. */
+  TokenFinder tokens() {
+    if (tokens == null) {
+      tokens = new TokenFinder(records, requireNonNull(allTokens));
+    }
+    return tokens;
+  }
+
+  /** The flags of a record that leaves with its calls. */
+  int flagsOf(SubgoalRecord record, boolean originKeeps) {
+    if (record.answers() == null) {
+      return RecordEntry.CALLED;
+    }
+    int kept = originKeeps && mayBeKept() ? RecordEntry.MAY_KEEP : 0;
+    return RecordEntry.CALLED | RecordEntry.ANSWERED | kept;
   }
 
   /** Whether everybody may call the walk's goal, and so the origin may. */
@@ -70,7 +104,7 @@ final class WalkPeer {
 
   /** Counts a subgoal whose record leaves with its answers. */
   void countAnswered(SubgoalRecord record) {
-    int tuples = isTest ? 1 - record.answerCount() : record.answerCount();
+    int tuples = tuplesOf(record.answerCount());
     requireNonNull(answers).addBinding();
     answers.addTuples(tuples);
     answers.unpackAll(record);
@@ -78,6 +112,29 @@ final class WalkPeer {
       peer.countTuples(tuples);
       peer.countMessage(origin);
     }
+  }
+
+  /** The origin has learnt all that the record says, so the log has it as if it had left. */
+  void countConfirmed(RecordSummary record) {
+    requireNonNull(calls).addConfirmed(record.callCount());
+    requireNonNull(answers).addConfirmed(tuplesOf(record.answerCount()));
+    answers.unpackAll(record);
+  }
+
+  /** Counts a held record that was not the same. It may have been a guess. */
+  void countUnconfirmed() {
+    requireNonNull(calls).addBinding();
+    requireNonNull(answers).addBinding();
+  }
+
+  /** The work since it was last taken, for an origin that may have heard of no other. */
+  Message.PeerWork takeCheckedWork() {
+    peer.repeatEpoch();
+    return peer.takeWork().writtenAt(peer.writtenSeconds());
+  }
+
+  private int tuplesOf(int answerCount) {
+    return isTest ? 1 - answerCount : answerCount;
   }
 
   /** What an owner takes from its own peer is not logged. */

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.evaluation.PeerContext;
+import org.peerlog.datalog.engine.evaluation.SubgoalRecord;
 import org.peerlog.datalog.engine.table.Agenda;
 import org.peerlog.datalog.engine.wire.WalkShape;
 
@@ -22,7 +24,7 @@ final class WalkPeers {
   private final Agenda agenda;
   private final IntSet directPeers;
   private final Int2ObjectMap<WalkPeer> opened = new Int2ObjectOpenHashMap<>(2);
-  private @Nullable CheckedRecords checkedRecords;
+  private final Int2ObjectMap<WalkPeer> checked = new Int2ObjectOpenHashMap<>(0);
 
   WalkPeers(WalkShape shape, SiteOpening attempt, LocalPeers peers, Agenda agenda) {
     attempt.evaluation.memory().reserve(WALK_BYTES);
@@ -47,22 +49,42 @@ final class WalkPeers {
     }
     attempt.evaluation.memory().reserve(PEER_BYTES);
     Agenda.Share before = agenda.workFor(id);
-    var fresh = new WalkPeer(at.peer(), shape, attempt.evaluation);
+    var fresh = new WalkPeer(at.peer(), shape, attempt);
     agenda.workFor(before);
     opened.put(id, fresh);
     return fresh;
   }
 
-  CheckedRecords checkedRecords() {
-    if (checkedRecords == null) {
-      checkedRecords = new CheckedRecords(attempt, this, agenda);
+  /**
+   * @param peer as {@link LocalPeers#runCheck} gives it
+   */
+  WalkPeer openChecked(PeerContext peer) {
+    return checked.computeIfAbsent(
+        peer.id(),
+        _ -> {
+          attempt.evaluation.memory().reserve(PEER_BYTES);
+          return new WalkPeer(peer, shape, attempt);
+        });
+  }
+
+  /** Whether it has all its calls, and the origin could make each. */
+  boolean mayGiveCalls(SubgoalRecord record) {
+    for (record.rewind(); record.nextCall(); ) {
+      if (!(attempt.directory.peer(record.callee()) instanceof Peer to) || isDirect(to)) {
+        return false;
+      }
     }
-    return checkedRecords;
+    return record.hasCalls();
+  }
+
+  boolean hasDirectPeers() {
+    return !directPeers.isEmpty();
   }
 
   /** For a long walk, whose memory here must not grow with it. */
   void trim() {
     opened.values().forEach(each -> each.peer.trimInlineResults());
+    checked.values().forEach(each -> each.peer.trimInlineResults());
   }
 
   /** Whether a call to that peer may be left to the origin, as far as this node can tell. */
@@ -73,6 +95,6 @@ final class WalkPeers {
 
   /** Whether it has refused the origin's call before, so that its true caller must make it. */
   boolean isDirect(Peer callee) {
-    return !directPeers.isEmpty() && directPeers.contains(callee.id());
+    return hasDirectPeers() && directPeers.contains(callee.id());
   }
 }

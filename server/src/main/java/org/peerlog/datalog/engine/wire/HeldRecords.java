@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.wire;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -20,17 +21,44 @@ public final class HeldRecords {
   /** A visit with more is malformed. */
   public static final int MOST = 16_384;
 
-  /** Nor may their names take more, so a visit is full once {@link #isFull}. */
   private static final int FULL_BYTES = 240 << 10;
 
   private static final int TOKEN_BYTES = 2 * Long.BYTES;
 
+  // A record begins with a byte: how many bytes its binding shares with the last, and whether its
+  // length follows, which is otherwise the last one's. Then come the other bytes, and the tag.
+  private static final int MOST_SHARED = 63;
+  private static final int NEW_LENGTH = 64;
+
+  /** This byte and a peer's id come before the first record of each run of that peer's. */
+  private static final int NEW_PEER = 128;
+
+  private static final byte[] OF_NEW_PEER = {(byte) NEW_PEER};
+
+  private final ByteWriter last = new ByteWriter(0);
+  private int lastPeer = -1;
   private final ByteWriter names = new ByteWriter(0);
   private final ByteWriter tokens = new ByteWriter(0);
 
   /** Those of one peer are best added together. It must not be {@link #isFull}. */
   public void add(int peer, Row binding, RecordToken token) {
-    names.putVarint(peer).putRow(binding).putByte(token.tag() >>> 8).putByte(token.tag() & 0xFF);
+    if (peer != lastPeer) {
+      names.putByte(NEW_PEER).putVarint(peer);
+    }
+    int differs =
+        Arrays.mismatch(
+            last.array(), 0, last.size(), binding.bytes(), binding.from(), binding.to());
+    int shared = Math.min(MOST_SHARED, differs < 0 ? last.size() : differs);
+    if (binding.length() == last.size()) {
+      names.putByte(shared);
+    } else {
+      names.putByte(shared | NEW_LENGTH).putVarint(binding.length());
+    }
+    names.putRaw(binding.bytes(), binding.from() + shared, binding.length() - shared);
+    names.putByte(token.tag() >>> Byte.SIZE).putByte(token.tag() & 0xFF);
+    lastPeer = peer;
+    last.clear();
+    last.putRaw(binding);
     tokens.putLong(token.high()).putLong(token.low());
   }
 
@@ -73,45 +101,90 @@ public final class HeldRecords {
     return RecordToken.finish(sha).equals(reply.digest()) ? same : new BitSet();
   }
 
-  /** Moves through a {@link Visit#held}, whose bytes may be hostile. */
+  /** Moves through a {@link Visit#held}, whose bytes may be hostile, a few records at a time. */
   public static final class Cursor {
+    /** The most records in one group. */
+    public static final int GROUP = 32;
+
     private final ByteReader in;
     private final int bindingWidth;
-    private final Row binding = new Row();
+    private final Row[] bindings = new Row[GROUP];
+    private final int[] tags = new int[GROUP];
+
+    /** The last binding before the group, and then those of the group. */
+    private final ByteWriter decoded = new ByteWriter(0);
+
+    private int lastLength;
+    private int peer = -1;
+    private int size;
     private int count;
-    private int peer;
-    private int tag;
 
     public Cursor(byte[] held, int bindingWidth) {
       this.in = new ByteReader(held);
       this.bindingWidth = bindingWidth;
     }
 
-    public boolean hasNext() {
+    public boolean hasMore() {
       return in.remaining() > 0;
     }
 
     /**
-     * @throws MalformedException if it is not a held record
+     * Moves to the next few, which are all of one peer. Returns how many they are.
+     *
+     * @throws MalformedException unless there is one, and they are held records
      */
-    public void next() {
-      if (++count > MOST) {
-        throw new MalformedException("a visit with too many held records");
+    public int nextGroup() {
+      System.arraycopy(
+          decoded.array(), decoded.size() - lastLength, decoded.array(), 0, lastLength);
+      decoded.truncate(lastLength);
+      size = 0;
+      do {
+        readNext();
+      } while (++size < GROUP && hasMore() && !in.isAt(OF_NEW_PEER));
+      return size;
+    }
+
+    private void readNext() {
+      int head = in.getByte();
+      if (head == NEW_PEER) {
+        peer = in.getInt();
+        head = in.getByte();
       }
-      peer = WalkEntry.readSubgoal(in, binding, bindingWidth);
-      tag = in.getByte() << 8 | in.getByte();
+      int shared = head & MOST_SHARED;
+      int length = (head & NEW_LENGTH) == 0 ? lastLength : in.getInt(shared + in.remaining());
+      if (++count > MOST || peer < 0 || head >= NEW_PEER || shared > Math.min(length, lastLength)) {
+        throw new MalformedException("held records that no origin would send");
+      }
+      int from = decoded.size();
+      decoded.putRaw(decoded.array(), from - lastLength, shared).putRaw(in.getRow(length - shared));
+      lastLength = length;
+      if (bindings[size] == null) {
+        bindings[size] = new Row();
+      }
+      WalkEntry.checkBinding(
+          bindings[size].wrap(decoded.array(), from, decoded.size()), bindingWidth);
+      tags[size] = in.getByte() << Byte.SIZE | in.getByte();
+    }
+
+    public int size() {
+      return size;
+    }
+
+    public int groupBytes() {
+      return decoded.size();
     }
 
     public int peer() {
       return peer;
     }
 
-    public Row binding() {
-      return binding;
+    /** The first {@link #size} are the group's. */
+    public Row[] bindings() {
+      return bindings;
     }
 
-    public int tag() {
-      return tag;
+    public int tag(int place) {
+      return tags[place];
     }
   }
 }

@@ -86,14 +86,18 @@ public final class WalkEntry {
     int peer = in.getInt();
     int afterPeer = in.position();
     byte[] bytes = in.getRow(binding).bytes();
-    binding.checkWidth(bindingWidth);
+    checkBinding(binding, bindingWidth);
     if (isPadded(bytes, from, afterPeer) || isPadded(bytes, afterPeer, binding.from())) {
       throw new MalformedException("a subgoal with needless digits");
     }
+    return peer;
+  }
+
+  static void checkBinding(Row binding, int width) {
+    binding.checkWidth(width);
     if (!SizeLimits.fits(binding)) {
       throw new MalformedException("a subgoal with too long a binding");
     }
-    return peer;
   }
 
   /** A varint that ends in a needless zero would let one subgoal pass for two. */

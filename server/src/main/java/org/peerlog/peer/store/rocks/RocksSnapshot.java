@@ -127,6 +127,11 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
+  public boolean areGroupsUnchanged(long groups, long otherVersion) {
+    return feed.areGroupsUnchanged(groups, version, otherVersion);
+  }
+
+  @Override
   public long prefetchChanges(int valueHash) {
     return feed.prefetch(valueHash);
   }

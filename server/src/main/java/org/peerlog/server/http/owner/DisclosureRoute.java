@@ -71,6 +71,9 @@ public final class DisclosureRoute {
                   .put("relation", entry.relation())
                   .put("bindings", entry.bindings())
                   .put("tuples", entry.tuples());
+          if (entry.confirmed() > 0) {
+            item.put("confirmed", entry.confirmed());
+          }
           if (entry.version() > 0) {
             item.put("version", entry.version());
           }

@@ -27,6 +27,7 @@ import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.evaluation.RecordTokens;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Codec;
@@ -62,7 +63,12 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
    * @param fewNodes see {@link EngineLimits#fewNodes}
    */
   public record Settings(
-      int threads, MemoryBudget memory, long cacheBytes, int fewNodes, Hints hints) {}
+      int threads,
+      MemoryBudget memory,
+      long cacheBytes,
+      int fewNodes,
+      Hints hints,
+      RecordTokens tokens) {}
 
   public Workers(
       int node,
@@ -83,6 +89,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     FunctionCounter.builder("peerlog.query.cache.misses", cache.misses, LongAdder::sum)
         .description("Subgoals that had to be worked out")
         .register(metrics);
+    measure(settings.tokens(), metrics);
     var context =
         new SiteContext(
             node,
@@ -94,7 +101,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             EngineLimits.usual(settings.fewNodes()),
             memory,
             cache,
-            settings.hints());
+            settings.hints(),
+            settings.tokens());
     admissions =
         new Admissions(
             node, settings.threads(), new AdmissionHost(directory, links, memory), metrics);
@@ -128,6 +136,22 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
     workers.forEach(Worker::start);
     ticker.start();
+  }
+
+  private static void measure(RecordTokens tokens, MeterRegistry metrics) {
+    FunctionCounter.builder("peerlog.confirm.same", tokens.confirmed, LongAdder::sum)
+        .description("Records that an origin had kept, and that this node has confirmed")
+        .register(metrics);
+    FunctionCounter.builder("peerlog.confirm.changed", tokens.changed, LongAdder::sum)
+        .description("Records that an origin had kept, and that this node has not confirmed")
+        .register(metrics);
+    FunctionCounter.builder("peerlog.confirm.misses", tokens.misses, LongAdder::sum)
+        .description("Kept records that had to be looked up or worked out as for a call")
+        .register(metrics);
+    Gauge.builder("peerlog.confirm.memory", tokens, RecordTokens::bytes)
+        .description("Memory that the tokens of kept records take")
+        .baseUnit("bytes")
+        .register(metrics);
   }
 
   private static void measure(Hints hints, MeterRegistry metrics) {

@@ -219,6 +219,23 @@ public final class ChangeFeed {
     return known.highestFloor <= since;
   }
 
+  /** As {@link #isUnchanged}, for all the keys of some groups, each of which has a bit. */
+  public boolean areGroupsUnchanged(long groups, long one, long other) {
+    if (one == other) {
+      return true;
+    }
+    if (Math.max(one, other) > lastVersion) {
+      return false;
+    }
+    Table known = table;
+    long newest = known.base;
+    for (long left = groups & known.writtenGroups; left != 0; left &= left - 1) {
+      int group = Long.numberOfTrailingZeros(left);
+      newest = Math.max(newest, (long) SLOTS.getOpaque(known.newest, group));
+    }
+    return newest <= Math.min(one, other);
+  }
+
   /** See {@link org.peerlog.datalog.store.Snapshot#prefetchChanges}. */
   public long prefetch(int valueHash) {
     Table known = table;
