@@ -288,7 +288,7 @@ public final class EngineBenchmark implements Snapshots {
         : WORLD.practice(peer).rules();
   }
 
-  private static Store loaded(Store store, int peer) {
+  static Store loaded(Store store, int peer) {
     if (store.lastVersion() == 0) {
       store.append(List.of(store.prepare(new Write.Rules(rulesOf(peer)), 1)));
       for (Relation relation : Facts.relations(WORLD, peer)) {
@@ -300,7 +300,7 @@ public final class EngineBenchmark implements Snapshots {
     return store;
   }
 
-  private static List<Value[]> facts(int peer, Relation relation) {
+  static List<Value[]> facts(int peer, Relation relation) {
     var csv = new ByteArrayOutputStream();
     try {
       Facts.write(WORLD, peer, relation, csv);
