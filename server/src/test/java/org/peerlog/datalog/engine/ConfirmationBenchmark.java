@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
 import org.peerlog.datalog.engine.evaluation.RecordTokens;
@@ -53,7 +54,7 @@ public final class ConfirmationBenchmark {
   private static final byte[] SHAPE = SupplierNode.shape("form__recall", 7);
   private static final int CUSTOMERS = 4;
 
-  private final Directory directory = EngineBenchmark.directoryOf(400);
+  private final Directory directory = apart(EngineBenchmark.directoryOf(400));
   private final Random random = new Random(1);
   private final int peer;
   private final Store store;
@@ -63,9 +64,9 @@ public final class ConfirmationBenchmark {
   private RecordTokens tokens = new RecordTokens(0, Set.of());
   private SupplierNode node;
 
-  private ConfirmationBenchmark(Store empty, int peer) {
+  private ConfirmationBenchmark(Store store, int peer) {
     this.peer = peer;
-    store = EngineBenchmark.loaded(empty, peer);
+    this.store = store;
     for (int i = 0; i < EngineBenchmark.WORLD.scale().loadedProgrammes(); i++) {
       EngineBenchmark.WORLD.graph().parts(peer, i, p -> parts.add(Row.of(Value.of(Parts.name(p)))));
     }
@@ -78,13 +79,24 @@ public final class ConfirmationBenchmark {
   }
 
   public static void main(String[] arguments) {
-    try (var stores = new RocksStores(new StoreSettings(1L << 30, true, Duration.ofDays(30), 1));
-        Store store = stores.open(Path.of(arguments[0]))) {
-      var benchmark = new ConfirmationBenchmark(store, Integer.parseInt(arguments[1]));
+    try (var stores = new RocksStores(new StoreSettings(1L << 30, true, Duration.ofDays(30), 1))) {
+      int peer = Integer.parseInt(arguments[1]);
+      // Opened again, its change feed has forgotten the load, as it does a large one.
+      EngineBenchmark.loaded(stores.open(Path.of(arguments[0])), peer).close();
+      try (Store store = stores.open(Path.of(arguments[0]))) {
+      var benchmark = new ConfirmationBenchmark(store, peer);
       for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
         benchmark.round();
+}
       }
     }
+  }
+
+  /** Replies to another host are compressed. */
+  private static Directory apart(Directory together) {
+    var nodes =
+        together.nodes().stream().map(n -> new NodeAddress(n.id(), "n", "h" + n.id(), 0, ""));
+    return new Directory(1, nodes.toList(), together.peers());
   }
 
   private void round() {
@@ -120,10 +132,12 @@ public final class ConfirmationBenchmark {
     changing.forEach(
         (relation, facts) -> {
           var gone = random.ints(facts.size() / 1000, 0, facts.size()).mapToObj(facts::get);
-          var write =
-              new Write.Facts(Map.of(relation, gone.toList()), Map.of(), OptionalLong.empty());
-          store.append(List.of(store.prepare(write, 1)));
+          write(Map.of(relation, gone.toList()), Map.of());
         });
+  }
+
+  private void write(Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add) {
+    store.append(List.of(store.prepare(new Write.Facts(remove, add, OptionalLong.empty()), 1)));
   }
 
   private void night(String name, RecordToken[] kept, boolean keeps, boolean isFirst) {
@@ -134,6 +148,8 @@ public final class ConfirmationBenchmark {
     long changed = tokens.changed.sum();
     double firstNanos = 0;
     for (int customer = 0; customer < CUSTOMERS; customer++) {
+      Value[] unasked = {Value.of("unasked " + store.lastVersion())};
+      write(Map.of(), Map.of("part", List.<Value[]>of(unasked))); // Each reads another version.
       System.arraycopy(before, 0, kept, 0, kept.length);
       walk(kept, keeps, isFirst);
       firstNanos = customer == 0 ? node.nanos : firstNanos;

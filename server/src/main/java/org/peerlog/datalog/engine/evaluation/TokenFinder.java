@@ -35,15 +35,24 @@ public final class TokenFinder {
     mask = records.keyHash();
   }
 
+  /** Locates a subgoal's row in the table, which all peers share. */
   public long hash(Row binding) {
     return binding.hash(HashCommon.mix(mask));
   }
 
-  /** Draws what these subgoals will need towards the processor, which changes no result. */
-  public void prefetch(long[] hashes, Row[] bindings, int count) {
+  /** Draws these subgoals' rows towards the processor, which changes no result. */
+  public void prefetchRows(long[] hashes, int count) {
     long loaded = 0;
     for (int i = 0; era != null && i < count; i++) {
       loaded += era.table().prefetch(hashes[i]);
+    }
+    records.peer.query.workspace.prefetched = loaded;
+  }
+
+  /** The same for what will show that their rows still hold. */
+  public void prefetchChanges(Row[] bindings, int count) {
+    long loaded = 0;
+    for (int i = 0; i < count; i++) {
       loaded += snapshot.prefetchChanges(KeyHashes.ofFirstValue(bindings[i]));
     }
     records.peer.query.workspace.prefetched = loaded;
@@ -75,10 +84,10 @@ public final class TokenFinder {
   }
 
   /** As {@link #note}, unless the table seems to have it already. */
-  public void noteIfNew(Row binding, SubgoalRecord record, boolean wasRemembered) {
+  public void noteIfNew(Row binding, SubgoalRecord record, boolean wasRemembered, boolean isLong) {
     long hash = hash(binding);
-    if (era != null && !(wasRemembered && era.table().get(hash, /* isLong= */ true, entry))) {
-      var _ = note(binding, hash, record, /* isLong= */ true);
+    if (era != null && !(wasRemembered && era.table().get(hash, isLong, entry))) {
+      var _ = note(binding, hash, record, isLong);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.peerlog.datalog.engine.evaluation;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -33,8 +32,8 @@ final class TokenTable {
   private static final long IS_LONG = 0x80;
   private static final long LAST_USE = 0x7F;
 
-  private static final int BUCKET_ROWS = 8;
-  private static final int BUCKET_LONGS = BUCKET_ROWS * LONGS;
+  /** A row lies within so many of its key's place, and no free one lies between. */
+  private static final int WINDOW_ROWS = 32;
 
   /** A segment has one lock, and grows all at once. */
   private static final int MOST_SEGMENT_BYTES = 1 << 20;
@@ -43,7 +42,8 @@ final class TokenTable {
   private static final int GROWTH = 4;
 
   private final Segment[] segments;
-  private final int mostBuckets;
+  private final int mostRows;
+  private final int tickBits;
   private final AtomicLong bytes = new AtomicLong();
 
   /** One row, unpacked. */
@@ -59,7 +59,8 @@ final class TokenTable {
   TokenTable(long mostBytes) {
     int count = (int) Math.max(1, Math.ceilDiv(mostBytes, MOST_SEGMENT_BYTES));
     segments = Stream.generate(Segment::new).limit(count).toArray(Segment[]::new);
-    mostBuckets = (int) (mostBytes / count / (BUCKET_ROWS * ROW_BYTES));
+    mostRows = (int) (mostBytes / count / ROW_BYTES);
+    tickBits = Integer.SIZE - Integer.numberOfLeadingZeros(mostRows / 16);
   }
 
   long bytes() {
@@ -72,8 +73,8 @@ final class TokenTable {
     if (rows.capacity() == 0) {
       return 0;
     }
-    int at = bucketOf(keyOf(hash), rows);
-    return rows.get(at) + rows.get(at + 8) + rows.get(at + 16) + rows.get(at + 24);
+    int at = placeOf(keyOf(hash), rows);
+    return rows.get(at) + rows.get(Math.min(at + 2 * LONGS, rows.capacity() - 1));
   }
 
   /** Fills the entry, unless it returns false. */
@@ -83,7 +84,7 @@ final class TokenTable {
 
   /** Takes the place of any row with that hash. It may be dropped at once. */
   void put(long hash, boolean isLong, Entry entry) {
-    if (mostBuckets > 0) {
+    if (mostRows > 0) {
       segmentOf(hash).put(keyOf(hash), isLong, entry);
     }
   }
@@ -100,25 +101,20 @@ final class TokenTable {
     return (int) (rows.get(at + KEY) >>> Integer.SIZE);
   }
 
-  private static int bucketOf(int key, LongBuffer rows) {
-    return (int) (Integer.toUnsignedLong(key) * (rows.capacity() / BUCKET_LONGS) >>> Integer.SIZE)
-        * BUCKET_LONGS;
+  private static int placeOf(int key, LongBuffer rows) {
+    return (int) (Integer.toUnsignedLong(key) * (rows.capacity() / LONGS) >>> Integer.SIZE) * LONGS;
   }
 
-  /** A row is in its key's first bucket, or in its second if the first is full. */
-  private static int placeOf(int key, int choice, LongBuffer rows) {
-    return bucketOf(choice < BUCKET_ROWS ? key : HashCommon.mix(key), rows)
-        + choice % BUCKET_ROWS * LONGS;
+  private static int after(int at, LongBuffer rows) {
+    return at + LONGS == rows.capacity() ? 0 : at + LONGS;
   }
 
   /** The row with that key, or else the free one where it belongs, or else -1. */
   private static int find(int key, LongBuffer rows) {
-    for (int choice = 0; choice < 2 * BUCKET_ROWS && rows.capacity() > 0; choice += BUCKET_ROWS) {
-      int bucket = placeOf(key, choice, rows);
-      for (int at = bucket; at < bucket + BUCKET_LONGS; at += LONGS) {
-        if (keyAt(rows, at) == key || rows.get(at + KEY) == 0) {
-          return at;
-        }
+    int at = placeOf(key, rows);
+    for (int i = 0; i < WINDOW_ROWS && rows.capacity() > 0; i++, at = after(at, rows)) {
+      if (keyAt(rows, at) == key || keyAt(rows, at) == 0) {
+        return at;
       }
     }
     return -1;
@@ -149,7 +145,7 @@ final class TokenTable {
 
     synchronized void put(int key, boolean isLong, Entry entry) {
       int at = find(key, rows);
-      for (; at < 0 && rows.capacity() < mostBuckets * BUCKET_LONGS; at = find(key, rows)) {
+      for (; at < 0 && rows.capacity() < mostRows * LONGS; at = find(key, rows)) {
         grow();
       }
       LongBuffer all = rows;
@@ -173,16 +169,16 @@ final class TokenTable {
       all.put(at + TOKEN_LOW, entry.tokenLow);
     }
 
-    /** Its clock ticks each time that as many rows have been added as there are buckets. */
+    /** Its clock ticks about eight times while as many rows are added as it can hold. */
     private long use(boolean isLong) {
-      return (isLong ? IS_LONG : 0) | added / mostBuckets & LAST_USE;
+      return (isLong ? IS_LONG : 0) | added >>> tickBits & LAST_USE;
     }
 
     private int leastWanted(int key, LongBuffer all) {
       int worst = 0;
       long highest = -1;
-      for (int choice = 0; choice < 2 * BUCKET_ROWS; choice++) {
-        int at = placeOf(key, choice, all);
+      int at = placeOf(key, all);
+      for (int i = 0; i < WINDOW_ROWS; i++, at = after(at, all)) {
         long rank = ~all.get(at + REST) & IS_LONG | (use(false) - all.get(at + REST)) & LAST_USE;
         if (rank > highest) {
           highest = rank;
@@ -194,12 +190,12 @@ final class TokenTable {
 
     private void grow() {
       LongBuffer old = rows;
-      int buckets = mostBuckets;
-      while (buckets / GROWTH > old.capacity() / BUCKET_LONGS) {
-        buckets /= GROWTH;
+      int count = mostRows;
+      while (count / GROWTH > Math.max(WINDOW_ROWS, old.capacity() / LONGS)) {
+        count /= GROWTH;
       }
       LongBuffer grown =
-          ByteBuffer.allocateDirect(buckets * BUCKET_ROWS * ROW_BYTES)
+          ByteBuffer.allocateDirect(count * ROW_BYTES)
               .order(ByteOrder.nativeOrder())
               .asLongBuffer();
       for (int from = 0; from < old.capacity(); from += LONGS) {

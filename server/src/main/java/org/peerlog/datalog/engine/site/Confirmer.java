@@ -34,7 +34,11 @@ final class Confirmer {
 
   private static final int NAME_BYTES_PER_FUEL = 64;
 
-  private final VisitRun.Context context;
+  private static final int OWN_BYTES = 6 << 10;
+
+  private final SiteOpening attempt;
+  private final WalkPeers walk;
+  private final LocalPeers peers;
   private final Agenda agenda;
   private final RecordTokens tokens;
   private final boolean isLong;
@@ -61,12 +65,18 @@ final class Confirmer {
     }
   }
 
-  Confirmer(Visit visit, VisitRun.Context context) {
-    this.context = context;
-    agenda = context.agenda();
-    tokens = context.attempt().context.tokens();
+  Confirmer(Visit visit, SiteOpening attempt, WalkPeers walk, LocalPeers peers, Agenda agenda) {
+    this.attempt = attempt;
+    this.walk = walk;
+    this.peers = peers;
+    this.agenda = agenda;
+    tokens = attempt.context.tokens();
     isLong = visit.isLong();
-    held = new HeldRecords.Cursor(visit.held(), context.walk().shape.bindingWidth());
+    held = new HeldRecords.Cursor(visit.held(), walk.shape.bindingWidth());
+  }
+
+  long bytes() {
+    return OWN_BYTES + held.bytes();
   }
 
   boolean hasWork() {
@@ -94,7 +104,7 @@ final class Confirmer {
       next = 0;
     }
     int first = next;
-    context.peers().runCheck(held.peer(), this::examineGroup, agenda);
+    peers.runCheck(held.peer(), this::examineGroup, agenda);
     if (next == first) { // The peer can't be read, or lets nothing be kept.
       for (; next < held.size(); next++) {
         findings.addOther();
@@ -114,7 +124,7 @@ final class Confirmer {
     tokens.confirmed.add(same);
     tokens.changed.add(examined() - same);
     tokens.misses.add(misses);
-    context.attempt().evaluation.workspace().publishHits();
+    attempt.evaluation.workspace().publishHits();
     return findings.build(credit, work);
   }
 
@@ -129,13 +139,14 @@ final class Confirmer {
       for (int i = 0; i < held.size(); i++) {
         hashes[i] = finder.hash(held.bindings()[i]);
       }
-      finder.prefetch(hashes, held.bindings(), held.size());
+      finder.prefetchRows(hashes, held.size());
+      finder.prefetchChanges(held.bindings(), held.size());
     }
     do {
       Row binding = held.bindings()[next];
       if (find(at, binding, hashes[next], held.tag(next)) instanceof RecordToken token) {
         if (!isLong) {
-          var _ = context.attempt().reached.add(at.id, binding);
+          var _ = attempt.reached.add(at.id, binding);
         }
         at.countConfirmed(finder.summary());
         findings.addSame(token);
@@ -150,21 +161,21 @@ final class Confirmer {
   }
 
   private Reading open(PeerContext peer) {
-    WalkPeer at = context.walk().openChecked(peer);
+    WalkPeer at = walk.openChecked(peer);
     var _ = peer.takeWork(); // That of a path's checks is not the query's.
     return new Reading(at);
   }
 
   /** Null unless a call would give a whole record whose token has that tag. */
   private @Nullable RecordToken find(WalkPeer at, Row binding, long hash, int tag) {
-    if (!context.walk().hasDirectPeers()
+    if (!walk.hasDirectPeers()
         && at.tokens().remembered(binding, hash, tag, isLong) instanceof RecordToken known) {
       return known;
     }
     misses++;
     SubgoalRecord record = at.records.find(BOTH, binding, Row.EMPTY);
     agenda.spend(record.fuel());
-    if (record.answers() == null || !context.walk().mayGiveCalls(record)) {
+    if (record.answers() == null || !walk.mayGiveCalls(record)) {
       return null;
     }
     RecordToken token = at.tokens().note(binding, hash, record, isLong);

@@ -10,6 +10,7 @@ import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.evaluation.RecordGroup;
 import org.peerlog.datalog.engine.evaluation.SubgoalRecord;
+import org.peerlog.datalog.engine.evaluation.TokenFinder;
 import org.peerlog.datalog.engine.evaluation.Workspace;
 import org.peerlog.datalog.engine.path.SitePaths;
 import org.peerlog.datalog.engine.table.Agenda;
@@ -113,7 +114,10 @@ final class VisitRun {
     fullFuel = (long) REPORTS_OF_FUEL * limits.flushFuel();
     fuelBefore = agenda.spent();
     unread = new WalkEntry(visit.calls(), visit.calls().length, walk.shape.bindingWidth());
-    confirmer = visit.held().length == 0 ? null : new Confirmer(visit, context);
+    confirmer = visit.held().length == 0 ? null : new Confirmer(visit, attempt, walk, peers, agenda);
+    if (confirmer != null) {
+      reserve(confirmer.bytes());
+    }
   }
 
   /**
@@ -244,6 +248,9 @@ final class VisitRun {
     }
     Workspace workspace = attempt.evaluation.workspace();
     group.prefetch(workspace);
+    if (visit.keeps() && visit.isLong()) {
+      prefetchTokens(count);
+    }
     // The whole group is put down to one of its peers, which is fair on average.
     agenda.workFor(requireNonNull(queuedPeers[head]).id);
     int done = 0;
@@ -252,6 +259,20 @@ final class VisitRun {
       head++;
     } while (++done < count && agenda.hasFuel() && !isFull());
     workspace.publishHits();
+  }
+
+  private void prefetchTokens(int count) {
+    var hashes = new long[count];
+    TokenFinder any = null;
+    for (int i = 0; i < count; i++) {
+      if (queuedPeers[head + i] instanceof WalkPeer at && at.mayBeKept()) {
+        any = at.tokens();
+        hashes[i] = any.hash(bindingAt(head + i));
+      }
+    }
+    if (any != null) {
+      any.prefetchRows(hashes, count);
+    }
   }
 
   private void decline() {
@@ -291,8 +312,9 @@ final class VisitRun {
     if (!isCalled) {
       out.truncate(start);
       record.writeTo(beginEntry(answered), /* withCalls= */ false);
-    } else if (visit.isLong() && (flags & RecordEntry.MAY_KEEP) != 0) {
-      at.tokens().noteIfNew(bindingAt(head), record, wasRemembered); // The cache may not last.
+    } else if ((flags & RecordEntry.MAY_KEEP) != 0 && (visit.isLong() || !wasRemembered)) {
+      // To note a token costs little beside making the record, but much beside copying it.
+      at.tokens().noteIfNew(bindingAt(head), record, wasRemembered, visit.isLong());
     }
     if (answered != 0) {
       at.countAnswered(record);

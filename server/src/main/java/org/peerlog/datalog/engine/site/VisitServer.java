@@ -33,10 +33,6 @@ import org.peerlog.datalog.value.MalformedException;
 public final class VisitServer implements SlicedWork {
   private static final int SERVER_BYTES = 1024;
   private static final int VISIT_BYTES = 256;
-
-  /** A held record takes three bytes or more, and its token sixteen, in a buffer that doubles. */
-  private static final long HELD_EXPANSION = 12;
-
   private static final int RECENT_VISITS = 16;
 
   /** A long walk's paths are begun afresh once they hold so much. */
@@ -230,7 +226,7 @@ public final class VisitServer implements SlicedWork {
         + visit.terms().length
         + visit.shape().length
         + visit.calls().length
-        + HELD_EXPANSION * visit.held().length
+        + visit.held().length
         + (long) Long.BYTES * visit.ended().length
         + (long) Message.ENTRY_BYTES * (visit.checks().size() + visit.versions().size());
   }

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.wire;
 
+import java.security.MessageDigest;
 import java.util.BitSet;
 import java.util.List;
 import org.peerlog.datalog.value.ByteReader;
@@ -22,13 +23,18 @@ public record Confirmations(
 
   /** Takes the node's finding on one held record after another. */
   public static final class Builder {
+    private static final int HASHED_AT_ONCE = 1024;
+
     private final BitSet same = new BitSet();
-    private final ByteWriter tokens = new ByteWriter(0);
+    private final MessageDigest sha = Digests.newSha();
+    private final ByteWriter unhashed = new ByteWriter(0);
     private int examined;
 
     public void addSame(RecordToken token) {
       same.set(examined++);
-      tokens.putLong(token.high()).putLong(token.low());
+      if (unhashed.putLong(token.high()).putLong(token.low()).size() == HASHED_AT_ONCE) {
+        hash();
+      }
     }
 
     public void addOther() {
@@ -40,9 +46,13 @@ public record Confirmations(
     }
 
     public Confirmations build(int credit, List<Message.PeerWork> work) {
-      var sha = Digests.ofThisThread();
-      sha.update(tokens.array(), 0, tokens.size());
+      hash();
       return new Confirmations(credit, examined, same, RecordToken.finish(sha), work);
+    }
+
+    private void hash() {
+      sha.update(unhashed.array(), 0, unhashed.size());
+      unhashed.clear();
     }
   }
 

@@ -24,7 +24,7 @@ public final class Digests {
     return SHA.get();
   }
 
-  private static MessageDigest newSha() {
+  static MessageDigest newSha() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

@@ -25,8 +25,9 @@ public final class HeldRecords {
 
   private static final int TOKEN_BYTES = 2 * Long.BYTES;
 
-  // A record begins with a byte: how many bytes its binding shares with the last, and whether its
-  // length follows, which is otherwise the last one's. Then come the other bytes, and the tag.
+  // The field is a row of all the tags, and then the names as HuffmanBytes.
+  // A name begins with a byte: how many bytes its binding shares with the last, and whether its
+  // length follows, which is otherwise the last one's. Then come the other bytes.
   private static final int MOST_SHARED = 63;
   private static final int NEW_LENGTH = 64;
 
@@ -38,6 +39,7 @@ public final class HeldRecords {
   private final ByteWriter last = new ByteWriter(0);
   private int lastPeer = -1;
   private final ByteWriter names = new ByteWriter(0);
+  private final ByteWriter tags = new ByteWriter(0);
   private final ByteWriter tokens = new ByteWriter(0);
 
   /** Those of one peer are best added together. It must not be {@link #isFull}. */
@@ -55,7 +57,7 @@ public final class HeldRecords {
       names.putByte(shared | NEW_LENGTH).putVarint(binding.length());
     }
     names.putRaw(binding.bytes(), binding.from() + shared, binding.length() - shared);
-    names.putByte(token.tag() >>> Byte.SIZE).putByte(token.tag() & 0xFF);
+    tags.putByte(token.tag() >>> Byte.SIZE).putByte(token.tag() & 0xFF);
     lastPeer = peer;
     last.clear();
     last.putRaw(binding);
@@ -72,12 +74,16 @@ public final class HeldRecords {
 
   /** What it holds in memory until the reply has come. */
   public long bytes() {
-    return (long) names.array().length + tokens.array().length;
+    return (long) names.array().length + tags.array().length + tokens.array().length;
   }
 
   /** For {@link Visit#held}. */
   public byte[] encode() {
-    return names.toArray();
+    if (size() == 0) {
+      return Visit.NONE_HELD;
+    }
+    var out = new ByteWriter(tags.size() + names.size() + 2 * Long.BYTES).putRow(tags.asRow());
+    return HuffmanBytes.write(names.asRow(), out).toArray();
   }
 
   /**
@@ -107,6 +113,7 @@ public final class HeldRecords {
     public static final int GROUP = 32;
 
     private final ByteReader in;
+    private final ByteReader allTags;
     private final int bindingWidth;
     private final Row[] bindings = new Row[GROUP];
     private final int[] tags = new int[GROUP];
@@ -117,11 +124,23 @@ public final class HeldRecords {
     private int lastLength;
     private int peer = -1;
     private int size;
-    private int count;
 
+    /**
+     * @throws MalformedException unless it has at least one record, and not too many
+     */
     public Cursor(byte[] held, int bindingWidth) {
-      this.in = new ByteReader(held);
+      var field = new ByteReader(held);
+      allTags = field.getRow(field.getInt(Character.BYTES * MOST)).reader();
+      in = HuffmanBytes.read(field, 2 * FULL_BYTES).reader();
+      if (!hasMore()) {
+        throw new MalformedException("no held records");
+      }
       this.bindingWidth = bindingWidth;
+    }
+
+    /** About the most memory that it takes from now on, beside the field. */
+    public long bytes() {
+      return in.remaining() + 2L * GROUP * (MOST_SHARED + Long.BYTES);
     }
 
     public boolean hasMore() {
@@ -152,7 +171,7 @@ public final class HeldRecords {
       }
       int shared = head & MOST_SHARED;
       int length = (head & NEW_LENGTH) == 0 ? lastLength : in.getInt(shared + in.remaining());
-      if (++count > MOST || peer < 0 || head >= NEW_PEER || shared > Math.min(length, lastLength)) {
+      if (peer < 0 || head >= NEW_PEER || shared > Math.min(length, lastLength)) {
         throw new MalformedException("held records that no origin would send");
       }
       int from = decoded.size();
@@ -163,7 +182,7 @@ public final class HeldRecords {
       }
       WalkEntry.checkBinding(
           bindings[size].wrap(decoded.array(), from, decoded.size()), bindingWidth);
-      tags[size] = in.getByte() << Byte.SIZE | in.getByte();
+      tags[size] = allTags.getByte() << Byte.SIZE | allTags.getByte();
     }
 
     public int size() {
