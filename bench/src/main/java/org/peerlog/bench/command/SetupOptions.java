@@ -1,10 +1,14 @@
 package org.peerlog.bench.command;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.bench.drive.Setup;
 import org.peerlog.bench.drive.Shell;
@@ -43,6 +47,16 @@ final class SetupOptions {
 
   @Option(names = "--hosts", split = ",", description = "One node on each, instead of --nodes.")
   List<String> hosts = List.of();
+
+  @Option(
+      names = "--twins",
+      arity = "0..1",
+      fallbackValue = "0",
+      paramLabel = "LARGE",
+      description =
+          "Two nodes hold the same peers, the largest with the smallest. The first LARGE nodes,"
+              + " which have more cores, pair among themselves.")
+  @Nullable Integer largeTwins;
 
   @Option(names = "--port", description = "The first port. Default: free ones, or 7400 on --hosts.")
   @Nullable Integer port;
@@ -83,8 +97,21 @@ final class SetupOptions {
         manyLoops,
         count,
         hosts,
+        largeTwins == null || kind != Setup.Kind.PEERLOG ? null : twins(largeTwins, count),
         first,
         cpus);
+  }
+
+  /** Peers are numbered by size, and so are their nodes. */
+  private static String twins(int large, int nodes) {
+    if (large < 0 || large > nodes || large % 2 != 0 || nodes % 2 != 0) {
+      throw new IllegalArgumentException("--twins needs even numbers of large and of other nodes");
+    }
+    return Stream.concat(endsInwards(0, large), endsInwards(large, nodes)).collect(joining(","));
+  }
+
+  private static Stream<String> endsInwards(int first, int end) {
+    return IntStream.range(0, (end - first) / 2).mapToObj(i -> (first + i) + ":" + (end - 1 - i));
   }
 
   private static int freePorts(int count) {

@@ -15,6 +15,7 @@ import org.peerlog.keelworks.graph.Scale;
  * other machines agree on it.
  *
  * @param hosts one for each node, or empty if all are on this machine
+ * @param twins pairs of nodes that hold each other's replicas, such as 0:3, or null for none
  * @param cpus the cores that the system is held to, as taskset writes them
  */
 public record Setup(
@@ -28,6 +29,7 @@ public record Setup(
     boolean manyLoops,
     int nodes,
     List<String> hosts,
+    @Nullable String twins,
     int port,
     @Nullable String cpus) {
   private static final String FILE = "bench.json";
@@ -88,6 +90,7 @@ public record Setup(
             manyLoops,
             nodes,
             hosts,
+            twins,
             other.port,
             cpus));
   }

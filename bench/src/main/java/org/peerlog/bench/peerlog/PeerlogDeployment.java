@@ -48,6 +48,9 @@ public final class PeerlogDeployment implements Deployment {
           setup.hosts().isEmpty()
               ? List.of("--nodes", "" + setup.nodes())
               : List.of("--hosts", String.join(",", setup.hosts())));
+      if (setup.twins() != null) {
+        command.addAll(List.of("--twins", setup.twins()));
+      }
       Shell.run(command);
     } finally {
       Files.delete(peers);

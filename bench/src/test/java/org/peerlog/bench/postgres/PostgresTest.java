@@ -36,7 +36,19 @@ class PostgresTest {
     }
     var setup =
         new Setup(
-            Setup.Kind.POSTGRES, 2, 20, 20_000, 0, false, false, false, 1, List.of(), port, null);
+            Setup.Kind.POSTGRES,
+            2,
+            20,
+            20_000,
+            0,
+            false,
+            false,
+            false,
+            1,
+            List.of(),
+            null,
+            port,
+            null);
     Keelworks world = setup.world();
     var postgres = new PostgresDeployment(folder, setup, world);
     postgres.init();

@@ -62,7 +62,15 @@ public final class ClusterCommand {
               defaultValue = "2",
               description =
                   "Copies of each peer. With 3, writes go on while a replica is down. Default: 2.")
-          int copies) {
+          int copies,
+      @Option(
+              names = "--twins",
+              paramLabel = "A:B",
+              split = "[,:]",
+              splitSynopsisLabel = ",",
+              description =
+                  "Nodes, by number, that hold each other's replicas. Default: the next node does.")
+          @Nullable List<Integer> twins) {
     if (nodes != null && hosts != null) {
       throw Failure.badInput("give --nodes or --hosts, not both");
     }
@@ -76,7 +84,8 @@ public final class ClusterCommand {
           ClusterInit.loopback(
               nodes == null ? Math.max(Math.clamp(copies, 2, 3), peers.size()) : nodes);
     }
-    new ClusterInit(folder, peers, hosts, basePort, copies).run();
+    new ClusterInit(folder, peers, hosts, basePort, copies, twins == null ? List.of() : twins)
+        .run();
     Screen.say(
         "Made %s: %s on %d nodes. Start it with `peerlog cluster up %s`."
             .formatted(folder, Screen.count(peers.size(), "peer"), hosts.size(), folder));

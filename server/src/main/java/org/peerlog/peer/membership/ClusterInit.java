@@ -37,16 +37,22 @@ import org.peerlog.peer.trust.TrustException;
  *
  * @param hosts one for each node; a host may repeat
  * @param copies of each peer: 2 or 3
+ * @param twins the numbers of nodes, two by two, that hold each other's replicas
  */
 public record ClusterInit(
-    Path folder, List<String> peers, List<String> hosts, int basePort, int copies) {
+    Path folder,
+    List<String> peers,
+    List<String> hosts,
+    int basePort,
+    int copies,
+    List<Integer> twins) {
   private static final int PORTS_FOR_EACH_NODE = 2;
 
   private record Member(JoinRequest request, KeyPair keys) {}
 
   /** With two copies of each peer. */
   public ClusterInit(Path folder, List<String> peers, List<String> hosts, int basePort) {
-    this(folder, peers, hosts, basePort, 2);
+    this(folder, peers, hosts, basePort, 2, List.of());
   }
 
   public static List<String> loopback(int nodes) {
@@ -91,6 +97,7 @@ public record ClusterInit(
       throw new ConfigException(
           "a cluster needs %d nodes or more, one for each copy of a peer".formatted(copies));
     }
+    checkTwins();
     if (peers.stream().distinct().count() < peers.size()) {
       throw new ConfigException("a peer is named twice; each needs a name of its own");
     }
@@ -111,8 +118,23 @@ public record ClusterInit(
     }
   }
 
+  private void checkTwins() {
+    if (!twins.isEmpty() && copies != 2) {
+      throw new ConfigException("twins hold both copies of a peer, so it can't have 3");
+    }
+    long real = twins.stream().filter(node -> node >= 0 && node < hosts.size()).distinct().count();
+    if (real != twins.size() || real % 2 != 0) {
+      throw new ConfigException(
+          "twins are pairs of nodes from 0 to %d, such as 0:3,1:2, with no node named twice"
+              .formatted(hosts.size() - 1));
+    }
+  }
+
   private IntStream nodesOf(int peer) {
-    return IntStream.range(peer, peer + copies).map(node -> node % hosts.size());
+    int listedAt = twins.indexOf(peer % hosts.size());
+    return listedAt < 0
+        ? IntStream.range(peer, peer + copies).map(node -> node % hosts.size())
+        : IntStream.of(twins.get(listedAt), twins.get(listedAt ^ 1));
   }
 
   private List<String> peersOn(int node) {

@@ -50,6 +50,23 @@ class ClusterInitTest {
   }
 
   @Test
+  void twinsHoldEachOthersReplicas() throws Exception {
+    List<String> peers = List.of("a", "b", "c", "d", "e", "f");
+    List<String> five = ClusterInit.loopback(5);
+    for (List<Integer> bad : List.of(List.of(0), List.of(0, 5), List.of(0, 1, 1, 2))) {
+      assertRefused(new ClusterInit(folder, peers, five, 7400, 2, bad), "pairs of nodes");
+    }
+    assertRefused(new ClusterInit(folder, peers, five, 7400, 3, List.of(0, 1)), "can't have 3");
+    new ClusterInit(folder, peers, five, 7400, 2, List.of(0, 3, 2, 1)).run();
+
+    JsonNode cluster = new ObjectMapper().readTree(folder.resolve("cluster.json").toFile());
+    assertThat(cluster.get("peers").findValuesAsText("primary"))
+        .containsExactly("n0", "n1", "n2", "n3", "n4", "n0");
+    assertThat(cluster.get("peers").findValuesAsText("replica"))
+        .containsExactly("n3", "n2", "n1", "n0", "n0", "n3");
+  }
+
+  @Test
   void badInputIsExplainedAndWritesNothing() {
     List<String> two = ClusterInit.loopback(2);
     assertRefused(new ClusterInit(folder, List.of("a"), ClusterInit.loopback(1), 7400), "2 nodes");
