@@ -19,6 +19,7 @@ class AskOptions(TypedDict, total=False):
     today: date | str
     as_of: Mapping[str, int]
     epochs: Mapping[str, str]
+    fresh: bool
     allow_incomplete: bool
 
 
@@ -100,11 +101,14 @@ class Peer:
         today: date | str | None = None,
         as_of: Mapping[str, int] | None = None,
         epochs: Mapping[str, str] | None = None,
+        fresh: bool = False,
         allow_incomplete: bool = False,
     ) -> Answer:
         question |= {"deadline_ms": round(deadline * 1000), "as_of": as_of or {}}
         if epochs:
             question["epochs"] = epochs
+        if fresh:
+            question["fresh"] = True
         if today is not None:
             question["today"] = plain_text(today)
         answer = read_answer(self._copies.read("/query", encode(question), deadline + GRACE_SECONDS))

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param epochs those that some of these versions must have; see {@link Verdict#epochs}
  * @param notBefore a peer in {@code versions} that served a later one by its time here uses that
  * @param today the value of {@code today} in all rules; null for the peer's date in UTC
+ * @param fresh uses nothing that the node has kept from earlier queries
  * @param profile asks for the work done at each peer, in the verdict
  * @param sign asks the node to sign the answer, in the verdict
  */
@@ -30,6 +31,7 @@ public record Query(
     Map<String, String> epochs,
     Map<String, Instant> notBefore,
     @Nullable LocalDate today,
+    boolean fresh,
     boolean profile,
     boolean sign) {
   public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
@@ -43,13 +45,33 @@ public record Query(
 
   public static Query of(String text) {
     return new Query(
-        text, null, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), Map.of(), null, false, false);
+        text,
+        null,
+        Map.of(),
+        DEFAULT_DEADLINE,
+        Map.of(),
+        Map.of(),
+        Map.of(),
+        null,
+        false,
+        false,
+        false);
   }
 
   /** One of the node's forms, such as {@code upstream}. Give its parameters {@link #with}. */
   public static Query ofForm(String name) {
     return new Query(
-        "", name, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), Map.of(), null, false, false);
+        "",
+        name,
+        Map.of(),
+        DEFAULT_DEADLINE,
+        Map.of(),
+        Map.of(),
+        Map.of(),
+        null,
+        false,
+        false,
+        false);
   }
 
   /** Gives {@code $name} a value, which can never change the shape of the query. */
@@ -60,12 +82,13 @@ public record Query(
   public Query with(Map<String, ?> values) {
     var all = new HashMap<>(parameters);
     all.putAll(values);
-    return new Query(text, form, all, deadline, versions, epochs, notBefore, today, profile, sign);
+    return new Query(
+        text, form, all, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
   }
 
   public Query within(Duration deadline) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
+        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
   }
 
   public Query asOf(Map<String, Long> versions) {
@@ -74,17 +97,17 @@ public record Query(
 
   public Query asOf(Map<String, Long> versions, Map<String, String> epochs) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
+        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
   }
 
   public Query notBefore(Map<String, Instant> notBefore) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
+        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
   }
 
   public Query on(@Nullable LocalDate today) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, sign);
+        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
   }
 
   /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
@@ -92,14 +115,20 @@ public record Query(
     return asOf(verdict.versions(), verdict.epochs()).on(verdict.today());
   }
 
+  /** A node of 0.3.0, which keeps nothing, refuses it if it is true. */
+  public Query fresh(boolean fresh) {
+    return new Query(
+        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
+  }
+
   public Query profiled() {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, true, sign);
+        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, true, sign);
   }
 
   public Query signed() {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, profile, true);
+        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, true);
   }
 
   /** The body of a request for it, which the caller may add to. */
@@ -123,6 +152,9 @@ public record Query(
     }
     if (today != null) {
       body.put("today", today.toString());
+    }
+    if (fresh) {
+      body.put("fresh", true);
     }
     if (profile) {
       body.put("profile", true);

@@ -46,6 +46,9 @@ public abstract class Scenario implements Callable<Integer> {
   @Option(names = "--plain", description = "Under the standard rules: the query, not the form.")
   boolean plain;
 
+  @Option(names = "--kept-tables", description = "Use them. Default: every question is fresh.")
+  boolean usesKeptTables;
+
   /** Runs the scenario, and adds its figures. */
   abstract void measure(Session session, Figures figures) throws IOException, InterruptedException;
 
@@ -65,6 +68,9 @@ public abstract class Scenario implements Callable<Integer> {
       Shell.keepOff(cpus);
     }
     try (Target target = testbed.deployment().connect()) {
+      if (usesKeptTables) {
+        target.useKeptTables();
+      }
       long chosen = stream == null ? defaultStream() : stream;
       var conditions = new Driver.Conditions(writes, seconds(deadline));
       var session = new Session(testbed, target, conditions, chosen);
@@ -74,6 +80,9 @@ public abstract class Scenario implements Callable<Integer> {
           Testbed.describe(getClass().getAnnotation(Command.class).name(), testbed.setup());
       if (testbed.setup().standardRules()) {
         figures.put("asked_as", plain ? "query" : "form");
+      }
+      if (usesKeptTables) {
+        figures.put("kept_tables", "used");
       }
       measure(session, figures.put("stream", chosen));
       testbed.network().impairment().ifPresent(now -> now.describeIn(figures));

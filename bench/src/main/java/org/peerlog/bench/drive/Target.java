@@ -14,6 +14,9 @@ public interface Target extends AutoCloseable {
   /** Opens the connections that these questions would need if they were all asked at once. */
   default void connectFor(List<Ask> asks) throws IOException {}
 
+  /** From now on, questions may use what the system has kept of earlier ones. */
+  default void useKeptTables() {}
+
   /** How many writes a peer has taken since it was loaded. */
   int writesTaken(int peer) throws IOException;
 

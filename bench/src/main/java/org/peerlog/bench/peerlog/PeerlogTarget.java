@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -48,6 +50,8 @@ public final class PeerlogTarget implements Target {
 
   private static final Duration MOST_PAUSE = Duration.ofSeconds(10);
 
+  private static final Reply BAD_REQUEST = new Reply.Miss(Outcome.FAILED, "HTTP 400");
+
   private final Keelworks world;
   private final Cluster cluster;
   private final Connections connections;
@@ -55,6 +59,11 @@ public final class PeerlogTarget implements Target {
   private final List<Cluster.Peer> peers;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final long[] loadedVersions;
+
+  /** The nodes of builds that keep no tables, and refuse the field {@code fresh}. */
+  private final Set<String> refusingFresh = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean usesKeptTables;
 
   public PeerlogTarget(Keelworks world, Path folder) throws IOException {
     this.world = world;
@@ -101,6 +110,11 @@ public final class PeerlogTarget implements Target {
             && left.toMillis() > 0
         ? askAt(origin.replica(), ask, left)
         : reply;
+  }
+
+  @Override
+  public void useKeptTables() {
+    usesKeptTables = true;
   }
 
   @Override
@@ -171,6 +185,18 @@ public final class PeerlogTarget implements Target {
   }
 
   private Reply askAt(Cluster.Node node, Ask ask, Duration deadline) {
+    boolean isFresh = !usesKeptTables && !refusingFresh.contains(node.name());
+    Reply reply = askAt(node, ask, deadline, isFresh);
+    if (isFresh && reply.equals(BAD_REQUEST)) {
+      reply = askAt(node, ask, deadline, /* isFresh= */ false);
+      if (reply instanceof Reply.Complete) {
+        refusingFresh.add(node.name());
+      }
+    }
+    return reply;
+  }
+
+  private Reply askAt(Cluster.Node node, Ask ask, Duration deadline, boolean isFresh) {
     Cluster.Peer origin = peers.get(ask.askedAt(world));
     String token = ask.form().needsOwner() ? origin.ownerToken() : origin.auditorToken();
     var body =
@@ -186,12 +212,16 @@ public final class PeerlogTarget implements Target {
     if (world.hasStandardRules()) {
       body.put("today", Paperwork.iso(Practice.TODAY));
     }
+    if (isFresh) {
+      body.put("fresh", true);
+    }
     var answer = ask.form() == Ask.Form.PORTFOLIO ? new PortfolioReader() : new AnswerReader();
     try {
       int status =
           connections.send(post(node, origin, "/query", token, body), deadline.plus(GRACE), answer);
       return switch (status) {
         case 200 -> reply(answer);
+        case 400 -> BAD_REQUEST;
         case 429 -> new Reply.Miss(Outcome.BUSY, "busy");
         default -> new Reply.Miss(Outcome.FAILED, "HTTP " + status);
       };
@@ -225,7 +255,8 @@ public final class PeerlogTarget implements Target {
             stats.path("messages").asLong(),
             stats.path("bytes").asLong(),
             stats.path("facts_read").asLong(),
-            stats.path("tuples_shipped").asLong());
+            stats.path("tuples_shipped").asLong(),
+            stats.path("confirmed").asLong());
     return new Reply.Complete(answer.digest(), taken, work);
   }
 

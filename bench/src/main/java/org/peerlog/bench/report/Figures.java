@@ -113,6 +113,7 @@ public final class Figures {
       put("bytes", mean(hits, hit -> hit.work().bytes()));
       put("facts_read_ratio", mean(hits, hit -> hit.work().factsRead()) / needed);
       put("tuples_shipped_ratio", mean(hits, hit -> hit.work().tuplesShipped()) / needed);
+      put("confirmed", mean(hits, hit -> hit.work().confirmed()));
     }
     return this;
   }

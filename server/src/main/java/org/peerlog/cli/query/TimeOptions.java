@@ -45,6 +45,12 @@ final class TimeOptions {
       description = "Ask as if on this day, such as 2027-04-04. Default: the peer's date in UTC.")
   @Nullable String today;
 
+  @Option(
+      names = "--fresh",
+      order = 14,
+      description = "Fetch everything again, and use nothing that the node has kept.")
+  boolean fresh;
+
   /** With a misspelt name, the peer that was meant would be read at its latest version. */
   void checkMembers(PeerClient peer) throws IOException {
     List<String> members = versions.isEmpty() ? List.of() : peer.members();
@@ -60,6 +66,7 @@ final class TimeOptions {
     return query
         .within(deadline)
         .asOf(versions, epochs)
+        .fresh(fresh)
         .on(today == null ? null : QueryOptions.date(today));
   }
 }

@@ -367,6 +367,7 @@ final class Peers {
         Duration.ofMinutes(1),
         Duration.ZERO,
         wantsProof ? Evidence.DIRECT : Evidence.NONE,
+        /* isFresh= */ false,
         keepsOriginsRules ? new Question.ReadBy(latestVersion, programs.getFirst()) : null);
   }
 

@@ -20,7 +20,8 @@ import org.peerlog.datalog.value.Value;
 /** A node with no engine, whose clock and links a test works by hand. */
 public final class FakeAdmissionHost implements Admissions.Host {
   static final Verdict COMPLETE =
-      new Verdict(List.of(), Map.of(), new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 1, 0, 0), Map.of());
+      new Verdict(
+          List.of(), Map.of(), new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0), Map.of());
 
   private static final Query QUERY = Query.parse("p(1). ?- p(X).", Program.EMPTY);
 

@@ -105,7 +105,8 @@ class AnswerStreamTest {
                   {"status": "complete", "missing": [], "versions": {"acme": 7}, "today": "2031-05-06",
                    "epochs": {"acme": "0000000000000000"},
                    "stats": {"rows": 1, "peers": 2, "messages": 3, "bytes": 4, "facts_read": 5,
-                             "tuples_shipped": 6, "hops": 7, "attempts": 8, "elapsed_ms": 9},
+                             "tuples_shipped": 6, "confirmed": 10, "hops": 7,
+                             "attempts": 8, "elapsed_ms": 9},
                    "work": {"acme": {"facts_read": 5, "tuples_shipped": 6}},
                    "query_id": "0000000000000abc"}
                   """));

@@ -59,7 +59,7 @@ final class TestApi implements AutoCloseable {
       new Verdict(
           List.of(),
           Map.of("acme", 7L),
-          new Verdict.Stats(1, 2, 3, 4, 5, 6, 7, 8, 0, 9),
+          new Verdict.Stats(1, 2, 3, 4, 5, 6, 10, 7, 8, 0, 9),
           Map.of("acme", new Verdict.Work(5, 6)));
 
   private static final JsonMapper JSON = new JsonMapper();

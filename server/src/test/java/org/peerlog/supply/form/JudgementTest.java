@@ -171,7 +171,7 @@ class JudgementTest {
     }
 
     Stream<Missing.Reason> finish() {
-      var stats = new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+      var stats = new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
       form.verdict(new Verdict(List.of(), Map.of(), stats, Map.of()));
       return end.join().missing().stream().map(Missing::reason);
     }

@@ -28,7 +28,8 @@ import org.peerlog.datalog.value.Value;
 /** The test plays the engine, and gives the rows (N, N mod 10) in a shuffled order. */
 class SortedRowsTest {
   private static final Verdict COMPLETE =
-      new Verdict(List.of(), Map.of(), new Verdict.Stats(9, 0, 0, 0, 0, 0, 0, 1, 0, 0), Map.of());
+      new Verdict(
+          List.of(), Map.of(), new Verdict.Stats(9, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0), Map.of());
 
   private final MemoryBudget memory = new MemoryBudget(1 << 20);
   private final MemoryAccount account = memory.open(new Asker(0, "tester"));

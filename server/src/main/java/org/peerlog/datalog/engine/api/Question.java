@@ -28,6 +28,7 @@ import org.peerlog.datalog.value.Date;
  * @param timeLeft until the deadline
  * @param waited since it was asked
  * @param evidence unless it is none, each row ends with a {@link org.peerlog.datalog.proof.Proof}
+ * @param isFresh whether it may use nothing that the origin has kept from earlier queries
  * @param readBy null if the origin's rules can't change before the query runs
  */
 public record Question(
@@ -42,6 +43,7 @@ public record Question(
     Duration timeLeft,
     Duration waited,
     Evidence evidence,
+    boolean isFresh,
     @Nullable ReadBy readBy) {
 
   /**
@@ -73,6 +75,7 @@ public record Question(
         timeLeft,
         Duration.ZERO,
         wantsProof ? Evidence.DIRECT : Evidence.NONE,
+        /* isFresh= */ false,
         null);
   }
 
@@ -122,6 +125,7 @@ public record Question(
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
         waitedInAll,
         evidence,
+        isFresh,
         readBy);
   }
 
@@ -150,6 +154,7 @@ public record Question(
         timeLeft,
         Duration.ZERO,
         evidence,
+        isFresh,
         readBy);
   }
 
@@ -167,6 +172,7 @@ public record Question(
         timeLeft,
         Duration.ZERO,
         proof ? Evidence.DIRECT : Evidence.NONE,
+        isFresh,
         readBy);
   }
 
@@ -187,6 +193,7 @@ public record Question(
         timeLeft,
         Duration.ZERO,
         claims.isOfAbsences() ? Evidence.DIRECT : Evidence.RELAYED,
+        isFresh,
         readBy);
   }
 }

@@ -24,7 +24,7 @@ public record Verdict(
     @Nullable Judged judged) {
   /** Of no work at all. */
   public static final Verdict EMPTY =
-      new Verdict(List.of(), Map.of(), new Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0), Map.of());
+      new Verdict(List.of(), Map.of(), new Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0), Map.of());
 
   public Verdict(
       List<Missing> missing, Map<String, Long> versions, Stats stats, Map<String, Work> work) {
@@ -70,6 +70,7 @@ public record Verdict(
   }
 
   /**
+   * @param confirmed the subgoals whose kept records were confirmed, and not sent again
    * @param hops the longest chain of messages between nodes
    * @param attempts more than one if a fault made the query start again
    * @param queuedMillis how much of the time went on waiting behind other work
@@ -81,6 +82,7 @@ public record Verdict(
       long bytes,
       long factsRead,
       long tuplesShipped,
+      long confirmed,
       int hops,
       int attempts,
       long queuedMillis,
@@ -93,6 +95,7 @@ public record Verdict(
           bytes,
           factsRead,
           tuplesShipped,
+          confirmed,
           hops,
           attempts,
           queuedMillis,

@@ -52,6 +52,7 @@ final class ResultCollector {
 
   private long messages;
   private long bytes;
+  private long confirmed;
   private CriticalPath criticalPath = CriticalPath.START;
   private OptionalInt restoredPeer = OptionalInt.empty();
   private OptionalInt narrowedPeer = OptionalInt.empty();
@@ -313,6 +314,7 @@ final class ResultCollector {
             bytes,
             factsRead,
             tuplesShipped,
+            confirmed,
             criticalPath.hops(),
             attempts,
             Math.min(

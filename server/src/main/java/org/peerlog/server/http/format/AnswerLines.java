@@ -371,6 +371,7 @@ public final class AnswerLines {
     json.writeNumberField("bytes", stats.bytes());
     json.writeNumberField("facts_read", stats.factsRead());
     json.writeNumberField("tuples_shipped", stats.tuplesShipped());
+    json.writeNumberField("confirmed", stats.confirmed());
     json.writeNumberField("hops", stats.hops());
     json.writeNumberField("attempts", stats.attempts());
     json.writeNumberField("elapsed_ms", stats.elapsedMillis());

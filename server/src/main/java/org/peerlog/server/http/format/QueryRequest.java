@@ -24,6 +24,7 @@ import org.peerlog.supply.form.Form;
  * @param epochs those that some of the versions in {@code asOf} must have
  * @param notBefore a time for some of the peers in {@code asOf}, in milliseconds since 1970
  * @param today the date that the body gives, or else the date in UTC on which it was read
+ * @param fresh whether it may use nothing that the origin has kept
  * @param profile whether the verdict should say what each peer did
  * @param toSign null unless the answer is to be signed
  * @param row the one to prove
@@ -37,6 +38,7 @@ public record QueryRequest(
     Map<String, Long> epochs,
     Map<String, Long> notBefore,
     Date today,
+    boolean fresh,
     boolean profile,
     @Nullable AsWritten toSign,
     Value @Nullable [] row) {
@@ -84,6 +86,7 @@ public record QueryRequest(
     Map<String, Long> epochs = Map.of();
     Map<String, Long> notBefore = Map.of();
     Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
+    boolean fresh = false;
     boolean profile = false;
     boolean sign = false;
     Value[] row = null;
@@ -97,6 +100,7 @@ public record QueryRequest(
         case "epochs" -> epochs = epochs(in);
         case "not_before_ms" -> notBefore = versions(in);
         case "today" -> today = in.date();
+        case "fresh" -> fresh = in.flag();
         case "profile" -> profile = in.flag();
         case "sign" -> sign = in.flag();
         case "row" -> row = in.row();
@@ -114,14 +118,26 @@ public record QueryRequest(
     if (formName != null && query == null) {
       Form form = forms.apply(formName, parameters);
       return new QueryRequest(
-          "", form, Map.of(), deadline, asOf, epochs, notBefore, today, profile, toSign, row);
+          "", form, Map.of(), deadline, asOf, epochs, notBefore, today, fresh, profile, toSign,
+          row);
     }
     if (query == null || formName != null) {
       throw in.invalid(
           query == null ? "the body has no query" : "give a query or a form, not both");
     }
     return new QueryRequest(
-        query, null, parameters, deadline, asOf, epochs, notBefore, today, profile, toSign, row);
+        query,
+        null,
+        parameters,
+        deadline,
+        asOf,
+        epochs,
+        notBefore,
+        today,
+        fresh,
+        profile,
+        toSign,
+        row);
   }
 
   private static Map<String, Value> parameters(JsonInput in) throws IOException {

@@ -57,6 +57,7 @@ sealed interface CheckedQuery {
               request.deadline(),
               Duration.ZERO,
               Evidence.NONE,
+              request.fresh(),
               new Question.ReadBy(version, program))
           .after(call.exchange().sinceArrival());
     }

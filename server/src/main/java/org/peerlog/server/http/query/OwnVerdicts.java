@@ -21,7 +21,7 @@ final class OwnVerdicts {
   /** The verdict on a query that has read nothing. */
   static Verdict unfinished(Call call, Missing.Reason reason, String detail) {
     var stats =
-        new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, call.exchange().sinceArrival().toMillis());
+        new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, call.exchange().sinceArrival().toMillis());
     var missing = new Missing(call.peer().name().toString(), reason, detail);
     return new Verdict(List.of(missing), Map.of(), stats, Map.of());
   }

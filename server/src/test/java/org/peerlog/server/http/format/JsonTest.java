@@ -81,7 +81,7 @@ class JsonTest {
     var lines = new AnswerLines(List.of("X"));
     var versions = new HashMap<String, Long>();
     versions.put("acme", null);
-    var stats = new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    var stats = new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
     var broken = new Verdict(List.of(), versions, stats, Map.of());
     Date today = requireNonNull(Date.parse("2027-04-04"));
     for (int attempt = 0; attempt < 2; attempt++) {
