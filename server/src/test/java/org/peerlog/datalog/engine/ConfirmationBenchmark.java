@@ -84,10 +84,10 @@ public final class ConfirmationBenchmark {
       // Opened again, its change feed has forgotten the load, as it does a large one.
       EngineBenchmark.loaded(stores.open(Path.of(arguments[0])), peer).close();
       try (Store store = stores.open(Path.of(arguments[0]))) {
-      var benchmark = new ConfirmationBenchmark(store, peer);
-      for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
-        benchmark.round();
-}
+        var benchmark = new ConfirmationBenchmark(store, peer);
+        for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
+          benchmark.round();
+        }
       }
     }
   }

@@ -114,7 +114,8 @@ final class VisitRun {
     fullFuel = (long) REPORTS_OF_FUEL * limits.flushFuel();
     fuelBefore = agenda.spent();
     unread = new WalkEntry(visit.calls(), visit.calls().length, walk.shape.bindingWidth());
-    confirmer = visit.held().length == 0 ? null : new Confirmer(visit, attempt, walk, peers, agenda);
+    confirmer =
+        visit.held().length == 0 ? null : new Confirmer(visit, attempt, walk, peers, agenda);
     if (confirmer != null) {
       reserve(confirmer.bytes());
     }

@@ -29,7 +29,8 @@ final class HuffmanBytes {
       try (var deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true)) {
         deflater.setStrategy(Deflater.HUFFMAN_ONLY);
         out.putVarint(plain.length()).reserve(plain.length());
-        out.advance(deflater.deflate(out.array(), out.size(), plain.length())); // Sets the strategy.
+        out.advance(
+            deflater.deflate(out.array(), out.size(), plain.length())); // Sets the strategy.
         deflater.setInput(plain.bytes(), plain.from(), plain.length());
         deflater.finish();
         out.advance(deflater.deflate(out.array(), out.size(), plain.length() - 16));
