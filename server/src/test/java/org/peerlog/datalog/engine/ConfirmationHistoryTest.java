@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -111,7 +112,7 @@ class ConfirmationHistoryTest {
   private final RocksStores stores =
       new RocksStores(new StoreSettings(1 << 20, true, Duration.ofDays(30), 1 << 20));
   private final Path folder;
-  private final Map<Integer, TreeMap<Long, State>> histories = new HashMap<>();
+  private final Map<Integer, NavigableMap<Long, State>> histories = new HashMap<>();
 
   /** By node and peer. */
   private final Map<List<Integer>, Store> copies = new HashMap<>();
@@ -409,7 +410,7 @@ class ConfirmationHistoryTest {
     return history(maker).lastEntry().getValue();
   }
 
-  private TreeMap<Long, State> history(int maker) {
+  private NavigableMap<Long, State> history(int maker) {
     return requireNonNull(histories.get(maker));
   }
 
