@@ -35,7 +35,7 @@ HAS_LOSSES, HAS_TWO_REPLICAS, IS_NARROWED, HAS_TIME = 1, 2, 4, 8  # The flags of
 KINDS = {DIRECTORY: "DIRECTORY", SERIAL: "SERIAL", DATA: "DATA"}
 MESSAGES = {WORK: "Work", RELEASE: "Release", REPORT: "Report", FAULT: "Fault", CHECK: "Check", FINISH: "Finish", FINISH_ATTEMPT: "Finish", POLL: "Poll",
             SERVING: "Serving", BUNDLE: "Bundle", PINS: "VersionPins", WALK: "Mapping", RENEW: "Renew",
-            TABLE_CALLS: "TableCalls", VISIT: "Visit"}
+            TABLE_CALLS: "TableCalls", VISIT: "Visit", VISIT_REPLY: "VisitReply"}
 CALL, FORWARD, OFFER_AND_FORWARD = 0, 1, 3
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
@@ -326,6 +326,7 @@ class Member:
         name = cluster.peers[peer][copy]
         self.folder, self.inbox, self.links = cluster.node_folder(name), queue.Queue(), {}
         self.on_message, self.is_gone, self.lanes = self.inbox.put, False, {}
+        self.wire_version = LAST_WITHOUT_VISITS  # The most that it names on the next link.
         self.renewals = 0  # It renews the lease of every site that asks, since an attacker would.
         lines = [line.split() for line in (self.folder / "directory.txt").read_text().splitlines()]
         self.serial = next(int(words[1]) for words in lines if words[0] == "serial")
@@ -374,7 +375,7 @@ class Member:
             link.sendall(struct.pack(">I", kind << 28 | len(payload)) + payload)
 
         newest = Reader(receive()[1]).varint()
-        send(HELLO, varint(min(newest, LAST_WITHOUT_VISITS) if lane == "QUERY" else newest) + blob(lane) + long(self.serial))
+        send(HELLO, varint(min(newest, self.wire_version) if lane == "QUERY" else newest) + blob(lane) + long(self.serial))
         if self.node > node:
             send(OFFER, os.urandom(8) + long(0))
             kind, why = receive()

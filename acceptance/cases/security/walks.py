@@ -1,6 +1,6 @@
 """Not a case: the bytes of a pulled walk's visits and of the replies to them (engine/wire/WalkEntry.java).
 
-The member names an old wire version, so origins send it TableCalls. It sends both those and Visits.
+The member usually names an old wire version, so origins send it TableCalls. It sends both those and Visits.
 """
 
 import hashlib
@@ -26,6 +26,9 @@ from member import (
 )
 
 CALL, OFFER, CALLED, ANSWERED, KEPT, REFUSED = (1 << bit for bit in range(6))
+# The flags of an entry in a VisitReply (engine/wire/RecordEntry.java).
+HAS_CALLS, HAS_ANSWERS, IS_REFUSED, HAS_FAILED, MAY_KEEP = (1 << bit for bit in range(5))
+HAS_HELD, HAS_CONFIRMATIONS = 4, 2
 
 
 @dataclass(frozen=True)
@@ -121,3 +124,44 @@ class Visit:
         work = varint(1) + varint(peer) + varint(version) + bytes(4)
         body = long(random.getrandbits(40)) + bytes(4) + consumed + bytes(2) + work + bytes(9) + varint(1) + said
         return self.attempt.frame(REPORT, body, load_note())
+
+
+def record(answers: bytes, *calls: tuple[int, str]) -> bytes:
+    return blob(answers) + b"".join(varint(peer) + blob(row(part)) for peer, part in calls)
+
+
+def peer_work(versions: dict[int, int]) -> bytes:
+    work = (varint(peer) + varint(version) + varint(1) + bytes(3) for peer, version in versions.items())
+    return varint(len(versions)) + b"".join(work)
+
+
+def confirmation(records: list[tuple[str, bytes]], examined: int, versions: dict[int, int]) -> bytes:
+    """Says that the first held records are these, by their parts, and that the others have changed."""
+    tokens = b"".join(hashlib.sha256(row(part) + its_record).digest()[:16] for part, its_record in records)
+    others = ((1 << examined) - (1 << len(records))).to_bytes(examined // 8 + 1, "little")
+    return varint(1000) + varint(examined) + blob(others) + hashlib.sha256(tokens).digest()[:16] + peer_work(versions)
+
+
+class StatelessVisit:
+    """One that has come from an origin which knows that the member takes them (engine/wire/Visit.java)."""
+
+    def __init__(self, frame: bytes) -> None:
+        r = Reader(frame)
+        query, attempt, _ = r.long(), r.long(), r.raw(NOTE_BYTES + 1)
+        self.id, flags, self.attempt = r.varint(), r.varint(), Attempt(query, attempt, r.blob())
+        for _ in range(4):
+            r.varint()
+        self.shape = r.blob()
+        r.list(lambda: (r.varint(), r.varint()))
+        self.has_calls = bool(r.blob())
+        r.list(lambda: (r.varint(), r.varint(), r.long()))
+        self.held = len(Reader(r.blob()).blob()) // 2 if flags & HAS_HELD else 0
+        route = Reader(self.attempt.terms[8:])
+        self.origin = (route.varint(), route.varint())
+
+    def reply(self, versions: dict[int, int], entries: list[tuple[int, bytes]], confirmed: bytes = b"") -> bytes:
+        """Each entry is its flags and its record, and is for the place after the last one's."""
+        records = b"".join(bytes([flags, 0]) + blob(its_record) for flags, its_record in entries)
+        head = varint(self.id) + varint(HAS_CONFIRMATIONS if confirmed else 0) + bytes(3) + varint(1000)
+        body = head + peer_work(versions) + bytes(2) + blob(records) + confirmed
+        return self.attempt.frame(VISIT_REPLY, body, load_note())
