@@ -14,6 +14,7 @@ import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.origin.CoordinatorContext;
 import org.peerlog.datalog.engine.origin.NodeHealth;
 import org.peerlog.datalog.engine.origin.PullPolicy;
@@ -503,6 +504,11 @@ public final class Engine {
     @Override
     public long[] takeEndedQueries(int node) {
       return endedQueries.take(node);
+    }
+
+    @Override
+    public @Nullable KeptStore keptStore() {
+      return host.keptStore();
     }
 
     @Override

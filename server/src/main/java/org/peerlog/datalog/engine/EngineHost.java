@@ -1,5 +1,7 @@
 package org.peerlog.datalog.engine;
 
+import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.schedule.WorkerClocks;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.transport.Links;
@@ -8,6 +10,11 @@ import org.peerlog.datalog.transport.Links;
 public interface EngineHost extends WorkerClocks {
   /** The engine never flushes them; the host does. */
   Links links();
+
+  /** Null if the node keeps no records from one query to the next. */
+  default @Nullable KeptStore keptStore() {
+    return null;
+  }
 
   /** Sees each frame as it leaves. */
   default void sending(int node, byte[] frame) {}

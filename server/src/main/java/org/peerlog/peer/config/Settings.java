@@ -185,6 +185,15 @@ public final class Settings {
               Config::getStringList,
               _ -> true));
 
+  public static final Setting<Long> KEPT_DISK =
+      add(
+          bytes(
+              "kept.disk",
+              "0",
+              1 << 20,
+              "Disk for the records that this node's queries were given, which later ones only have"
+                  + " confirmed. 0: as much as the heap, up to 8 GiB."));
+
   public static final Setting<Long> PATHS_MEMORY =
       add(
           bytes(

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.datalog.engine.evaluation.RecordTokens;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.datalog.memory.MemoryBudget;
@@ -27,6 +28,8 @@ final class Budget {
   private static final long MOST_FOR_STORES_BYTES = 1 << 30;
 
   private static final long MOST_FOR_CACHE_BYTES = 2L << 30;
+
+  private static final long MOST_KEPT_BYTES = 8L << 30;
 
   /** An open connection may hold an unfinished header, and buffers that no request pays for. */
   private static final long HEAP_PER_CONNECTION_BYTES = 128 << 10;
@@ -73,7 +76,15 @@ final class Budget {
         folder.get(Settings.PATHS_PROBE));
   }
 
-  Workers.Settings workers(Hints hints) {
+  KeptStore.Settings kept(long seed) {
+    return new KeptStore.Settings(
+        bytes(Settings.KEPT_DISK, Math.min(heapBytes, MOST_KEPT_BYTES)),
+        heapBytes / 16,
+        seed,
+        SupplyLoops.RECORD_ALIASES);
+  }
+
+  Workers.Settings workers(Hints hints, KeptStore kept) {
     return new Workers.Settings(
         number(Settings.QUERY_THREADS, cores),
         requests,

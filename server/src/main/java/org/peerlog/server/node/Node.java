@@ -26,6 +26,8 @@ import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Disclosures;
 import org.peerlog.datalog.engine.path.Hints;
+import org.peerlog.datalog.engine.wire.Digests;
+import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.release.Release;
 import org.peerlog.datalog.store.StoreFailedException;
@@ -188,6 +190,9 @@ public final class Node implements AutoCloseable {
     byte[] secret = folder.credentials().secret().getEncoded();
     var hints = new Hints(budget.paths(), secret, System::currentTimeMillis);
     own(new HintsFile(data.resolve("paths"), hints));
+    long keptSeed = Digests.of(new ByteWriter(0).putString("kept tables").putBytes(secret));
+    KeptFolder kept = own(new KeptFolder(data.resolve("kept"), budget.kept(keptSeed), id, folder));
+    folder.onDirectoryChange(_ -> kept.wake());
     Workers workers =
         own(
             new Workers(
@@ -198,7 +203,7 @@ public final class Node implements AutoCloseable {
                 mesh,
                 withOwnAuditorsNamed(disclosures, providers),
                 SweepGuard.within(disclosures.guesses()),
-                budget.workers(hints),
+                budget.workers(hints, kept.store),
                 metrics));
     copies.takeQuickTurnsAmong(mesh);
     Witnesses witnesses =

@@ -34,7 +34,7 @@ final class SpillFiles implements SpillSpace {
   /** The JDK keeps a native buffer for each thread, as large as its largest read or write. */
   private static final int PIECE_BYTES = 128 << 10;
 
-  private static final long FREE_BYTES_KEPT = 1L << 30;
+  static final long FREE_BYTES_KEPT = 1L << 30;
 
   /** Deleting a large file takes tenths of a second, too long for a worker or an event loop. */
   private static final Executor CLOSER = OwnThread.queue("spill-closer");
@@ -134,11 +134,11 @@ final class SpillFiles implements SpillSpace {
   }
 
   /** A read or a write at a position. */
-  private interface Access {
+  interface Access {
     int at(ByteBuffer bytes, long position) throws IOException;
   }
 
-  private static void transfer(Access access, ByteBuffer bytes, long position) throws IOException {
+  static void transfer(Access access, ByteBuffer bytes, long position) throws IOException {
     for (int done = 0; done < bytes.remaining(); ) {
       int length = Math.min(PIECE_BYTES, bytes.remaining() - done);
       int count = access.at(bytes.slice(bytes.position() + done, length), position + done);

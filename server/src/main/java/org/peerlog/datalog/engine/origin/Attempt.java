@@ -114,7 +114,7 @@ final class Attempt implements AttemptWalk.Host {
     context.openSite(
         new Message.Work(query, id, first, terms, CriticalPath.START, millisLeft, new byte[0]),
         question,
-        subgoals == null ? null : this::startWalk);
+        subgoals == null ? null : start -> startWalk(start, question.isFresh()));
     // A walk's visits bring their own, and would otherwise have a site opened on every node.
     boolean resumesWalk = subgoals != null && subgoals.hasBegun();
     for (int node : pins.keySet()) {
@@ -167,8 +167,8 @@ final class Attempt implements AttemptWalk.Host {
           }
         }
       }
-      if (walk != null) {
-        walk.take(sender, applied);
+      if (walk != null && !walk.take(sender, applied)) {
+        return false;
       }
       if (!mayBeTooNew) {
         paths.receive(sender, applied.paths(), batchRelay::addLetter);
@@ -207,9 +207,9 @@ final class Attempt implements AttemptWalk.Host {
       return false;
     }
     SentCalls calls = walk.visits.callsOf(node, reply.visit());
-    if (calls != null) {
+    if (calls != null || reply.confirmations() != null) {
       heardFrom(node);
-      if (!take(node, reply.peers(), reply.failures())) {
+      if (calls != null && !take(node, reply.peers(), reply.failures())) {
         return false;
       }
       load.progress(node, reply.criticalPath().load());
@@ -286,7 +286,7 @@ final class Attempt implements AttemptWalk.Host {
   long memoryBytes() {
     return ledger.memoryBytes()
         + batchRelay.memoryBytes()
-        + (walk == null ? 0 : walk.visits.memoryBytes())
+        + (walk == null ? 0 : walk.memoryBytes())
         + paths.memoryBytes()
         + missing.memoryBytes();
   }
@@ -304,6 +304,13 @@ final class Attempt implements AttemptWalk.Host {
 
   @Nullable PulledWalk walk() {
     return walk == null ? null : walk.records;
+  }
+
+  /** See {@link AttemptWalk#dropGuessesAt}. */
+  void dropGuessesAt(int node) {
+    if (walk != null) {
+      walk.dropGuessesAt(node);
+    }
   }
 
   boolean hasModeRefusal() {
@@ -371,9 +378,9 @@ final class Attempt implements AttemptWalk.Host {
    */
   IntSet finish(boolean mayRetry) {
     var finish = new Message.Finish(query, id, mayRetry);
-    boolean canWait =
-        isIdle() && (nodes.size() > FEW_NODES || context.pullPolicy().hasManyQueries());
     IntSet told = nodes.addChecked();
+    boolean canWait =
+        isIdle() && (told.size() > FEW_NODES || context.pullPolicy().hasManyQueries());
     for (int node : told) {
       if (node != context.node() && context.health().isLost(node)) {
         continue;
@@ -419,14 +426,20 @@ final class Attempt implements AttemptWalk.Host {
       blame.debts.foundAbsent(
           absent.computeIfAbsent(peer.id(), _ -> Debt.ofAbsent(peer, sender, reported)));
     }
+    if (walk != null
+        && failure.reason() == Missing.Reason.DENIED
+        && directory.peer(Value.of(failure.peer())) instanceof Peer denier
+        && denier.livesOn(sender)) {
+      walk.denied(denier.id());
+    }
     hasModeRefusal |= failure.reason() == Missing.Reason.NO_MODE;
   }
 
   /** The origin's site calls this in a slice, and so reports afterwards. */
-  private void startWalk(WalkStart start) {
+  private void startWalk(WalkStart start, boolean isFresh) {
     var setting =
         new AttemptWalk.Setting(
-            query, id, terms, route, directory, startedAt, deadline, memory, results.rows(), nodes);
+            query, id, terms, route, directory, startedAt, deadline, isFresh, memory, results, nodes);
     walk = new AttemptWalk(context, this, setting, start, requireNonNull(subgoals));
     if (!hasAbandonedWalk()) {
       walk.visitUntaken();

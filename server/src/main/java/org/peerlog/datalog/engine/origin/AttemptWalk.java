@@ -6,13 +6,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.WalkPaths;
 import org.peerlog.datalog.engine.table.WalkStart;
+import org.peerlog.datalog.engine.wire.Confirmations;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
 import org.peerlog.datalog.engine.wire.LinkRecords;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.Route;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
@@ -21,14 +24,14 @@ import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Joins the parts of an attempt's walk: replies and reports go to the {@link PulledWalk} and the
- * {@link WalkPaths}, what those find due goes to the {@link VisitQueues}, and what leaves them
+ * Joins the parts of an attempt's walk: replies and reports go to the {@link PulledWalk}, the
+ * {@link KeptWalk} and the {@link WalkPaths}, what those find due goes to the {@link VisitQueues}, and what leaves them
  * becomes frames.
  *
  * <p>Invariant: the walk is over when no visit is out, no call is due, and the ledger is settled. A
  * visit is outside the ledger, since its reply leaves nothing in its node's hands.
  */
-final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, WalkPaths.Listener {
+final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, WalkPaths.Listener, KeptWalk.Host {
   final PulledWalk records;
   final VisitQueues visits;
 
@@ -37,6 +40,12 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   private final Setting of;
   private final WalkSubgoals subgoals;
   private @Nullable WalkPaths paths;
+
+  /** Null if the records that it is given are not kept. */
+  private final @Nullable KeptTable table;
+
+  /** Null if it may use none that were kept. */
+  private final @Nullable KeptWalk kept;
 
   /** That of the reply or the report which is being taken. */
   private CriticalPath takenPath = CriticalPath.START;
@@ -53,8 +62,9 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
       Directory directory,
       long startedAt,
       long deadline,
+      boolean isFresh,
       MemoryAccount memory,
-      SentRows rows,
+      ResultCollector results,
       InvolvedNodes nodes) {}
 
   interface Host {
@@ -102,19 +112,52 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
                 of.startedAt + narrowMillis,
                 of.deadline,
                 context.limits()));
-    records = new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.rows, this);
+    records = new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.results.rows(), this);
+    // A fresh audit leaves no trace either. A night is too dear to be thrown away.
+    boolean hasMinutes = host.millisLeft() > context.limits().longWalkMillis();
+    table =
+        context.keptStore() instanceof KeptStore store && (hasMinutes || !of.isFresh)
+            ? new KeptTable(store, of.route.originPeer(), start.shape(), hasMinutes)
+            : null;
+    kept =
+        table == null || of.isFresh
+            ? null
+            : new KeptWalk(table, subgoals, records, of.memory, this);
   }
 
   /** See {@link PulledWalk#visitUntaken}. */
   void visitUntaken() {
     takenAt = context.nowMillis();
+    if (kept != null) {
+      kept.dropConfirmed();
+    }
     records.visitUntaken();
   }
 
+  long memoryBytes() {
+    return visits.memoryBytes() + (kept == null ? 0 : kept.memoryBytes());
+  }
+
+  /** That node, of which the walk has needed nothing so far, has failed. */
+  void dropGuessesAt(int node) {
+    if (kept != null) {
+      kept.giveUp(node, Integer.MAX_VALUE, /* hasFailed= */ true);
+    }
+  }
+
+  /** One of that peer's own nodes has denied a call. */
+  void denied(int peer) {
+    if (table != null) {
+      table.denied(peer);
+    }
+  }
+
   /**
+   * Returns false if it leads to a confirmed record of a peer of which the query has another version.
+   *
    * @throws FaultException if it is garbled
    */
-  void take(int sender, Message.Report report) {
+  boolean take(int sender, Message.Report report) {
     takenPath = report.criticalPath();
     takenAt = context.nowMillis();
     visits.heardFrom(sender, takenAt);
@@ -123,12 +166,13 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
     } catch (MalformedException _) {
       throw new FaultException(new FaultCause.LinkLost(sender));
     }
+    return kept == null || kept.enterReady();
   }
 
   /**
-   * Returns false if a path has led through a peer of which the query has another version.
+   * Returns false if a path or a confirmed record has led through a peer of which the query has another version.
    *
-   * @param calls of the reply's visit; null if it had only checks
+   * @param calls of the reply's visit; null if it had only checks and unneeded guesses
    * @param trustsChecks false if the sender may have answered them at too late a version
    * @throws FaultException if the reply is garbled
    */
@@ -136,13 +180,24 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
     takenPath = reply.criticalPath();
     takenAt = context.nowMillis();
     try {
+      Confirmations word = trustsChecks ? reply.confirmations() : null;
+      KeptWalk.HeldVisit held =
+          kept == null ? null : kept.take(sender, reply.visit(), word, calls != null);
       if (calls != null) {
-        records.take(sender, calls, reply.records());
+        SentCalls made = held == null ? calls : held.calls;
+        if (!made.isEmpty()) {
+          records.take(sender, made, reply.records());
+        }
         if (!reply.paths().hints().isEmpty()) {
           paths().takeHints(reply.paths());
         }
-        visits.replied(reply.visit(), reply.credit(), takenAt);
+        boolean wasMostlyHeld = 2 * made.size() < calls.size();
+        int credit = word != null && wasMostlyHeld ? word.credit() : reply.credit();
+        visits.replied(reply.visit(), credit, takenAt);
       } else if (reply.records().length() == 0) {
+        if (kept != null) {
+          kept.giveUp(sender, reply.visit(), /* hasFailed= */ false);
+        }
         visits.takeOvertaken(sender, reply.visit(), takenAt).forEach(records::callAgain);
       }
     } catch (MalformedException _) {
@@ -155,7 +210,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
       }
       paths.follow();
     }
-    return !hasOtherVersion;
+    return !hasOtherVersion && (kept == null || kept.enterReady());
   }
 
   /** Those messages, and each visit that is out, as if the ledger had it under that id. */
@@ -178,7 +233,8 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
     return paths;
   }
 
-  private int nodeOf(int peer) {
+  @Override
+  public int nodeOf(int peer) {
     return of.directory.peer(peer) instanceof Peer known ? of.route.nodeOf(known) : Route.NOWHERE;
   }
 
@@ -226,7 +282,10 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
       List<Visit.Check> checks,
       CriticalPath path,
       boolean isLong) {
-    of.nodes.sentVisit(node, !calls.isEmpty(), !checks.isEmpty(), context.nowMillis());
+    KeptWalk.HeldVisit held = kept == null ? null : kept.hold(node, id, calls);
+    boolean hasChecks = !checks.isEmpty() || held != null;
+    of.nodes.sentVisit(node, !calls.isEmpty(), hasChecks, context.nowMillis());
+    byte[] entries = calls.takeEntries();
     host.send(
         node,
         new Visit(
@@ -239,11 +298,44 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
             isLong,
             records.shape,
             host.pinsAt(node),
-            calls.takeEntries(),
+            held == null ? entries : held.calls.takeEntries(),
             checks,
-            /* keeps= */ false,
-            Visit.NONE_HELD,
+            /* keeps= */ table != null,
+            held == null ? Visit.NONE_HELD : held.held.encode(),
             context.takeEndedQueries(node)));
+  }
+
+  @Override
+  public boolean hasGuessesFor(int node) {
+    return kept != null && kept.hasGuessesFor(node);
+  }
+
+  @Override
+  public void guessesDue(int node) {
+    visits.addGuesses(node, takenPath);
+  }
+
+  @Override
+  public void await(int node, int visit, int number) {
+    of.nodes.sentVisit(node, /* hasCalls= */ true, /* hasChecks= */ false, takenAt);
+    visits.await(node, visit, number);
+  }
+
+  @Override
+  public boolean adopt(int node, Message.PeerWork work) {
+    return host.adoptChecked(work.peer()) && host.take(node, List.of(work), List.of());
+  }
+
+  @Override
+  public void countConfirmed(int count) {
+    of.results.countConfirmed(count);
+  }
+
+  @Override
+  public void given(int number, RecordEntry entry) {
+    if (table != null) {
+      table.given(subgoals.peerOf(number), subgoals.subgoal(number), entry, subgoals.size());
+    }
   }
 
   @Override
@@ -274,7 +366,9 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public void due(int node, int number) {
-    visits.add(node, number, takenPath, takenAt);
+    if (kept == null || !kept.claim(node, number)) {
+      visits.add(node, number, takenPath, takenAt);
+    }
   }
 
   @Override

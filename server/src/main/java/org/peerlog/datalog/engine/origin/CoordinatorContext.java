@@ -6,6 +6,7 @@ import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.table.WalkStart;
 import org.peerlog.datalog.engine.wire.Message;
@@ -25,6 +26,9 @@ public interface CoordinatorContext extends MessageSink {
   EngineLimits limits();
 
   Hints hints();
+
+  /** Null if this node keeps no records. */
+  @Nullable KeptStore keptStore();
 
   PullPolicy pullPolicy();
 

@@ -9,7 +9,7 @@ import org.peerlog.datalog.engine.wire.Message;
 
 /**
  * The nodes whose loss ends one attempt, and apart from them those that it has only checked. Such a
- * node must cost the attempt nothing, since a stale path may have led there.
+ * node must cost the attempt nothing, since a stale path or guess may have led there.
  */
 final class InvolvedNodes {
   private final IntSet nodes = new IntLinkedOpenHashSet();
@@ -35,10 +35,6 @@ final class InvolvedNodes {
 
   boolean mayHaveSite(int node) {
     return withSites.contains(node);
-  }
-
-  int size() {
-    return nodes.size();
   }
 
   /** A node's notice may outrun the report that names it, and it too must be told of the end. */

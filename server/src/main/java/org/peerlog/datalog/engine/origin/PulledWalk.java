@@ -76,6 +76,7 @@ final class PulledWalk {
   /** How many more bytes its answers may be made into. */
   private long allowance;
 
+  private boolean areConfirmed;
   private boolean isAbandoned;
 
   interface Listener {
@@ -90,6 +91,9 @@ final class PulledWalk {
 
     /** That node has called a peer of which neither copy may be used. */
     void unreachable(int caller, Peer peer);
+
+    /** Its own node has given that entry, when it was asked for both parts. */
+    void given(int number, RecordEntry entry);
 
     /** See {@link WalkEntry#REFUSED}. */
     void refused(Peer peer);
@@ -174,12 +178,30 @@ final class PulledWalk {
     rows.flush();
   }
 
+  /**
+   * Takes kept records that the node has confirmed, as if it had sent them again.
+   *
+   * @throws MalformedException if no honest node would have confirmed them
+   */
+  void takeConfirmed(int sender, SentCalls asked, Row records) {
+    areConfirmed = true;
+    try {
+      take(sender, asked, records);
+    } finally {
+      areConfirmed = false;
+    }
+  }
+
   /** The reply to that visit has been lost. */
   void callAgain(SentCalls asked) {
     for (int place = 0; place < asked.size(); place++) {
-      subgoals.giveBack(asked.number(place), asked.parts(place));
-      listIfUntaken(callers[subgoals.peerOf(asked.number(place))], asked.number(place));
+      callAgain(asked.number(place), asked.parts(place));
     }
+  }
+
+  void callAgain(int number, int parts) {
+    subgoals.giveBack(number, parts);
+    listIfUntaken(callers[subgoals.peerOf(number)], number);
   }
 
   /** A path has led to this subgoal. Returns its number, or -1 if it is none of this walk's. */
@@ -347,6 +369,9 @@ final class PulledWalk {
         listener.dueForTables(sender, number, lacking);
       }
     }
+    if (parts == WalkSubgoals.BOTH && !areConfirmed) {
+      listener.given(number, entry);
+    }
   }
 
   /** What a site has reported of one subgoal. */
@@ -380,7 +405,7 @@ final class PulledWalk {
   }
 
   /**
-   * The one place where a record enters the table. Its own node must have given it in this attempt,
+   * The one place where a record enters the table. Its own node must have given or confirmed it in this attempt,
    * and all its calls must be wanted already.
    *
    * @param parts those that the record has

@@ -301,6 +301,7 @@ public final class QueryCoordinator {
   public void receive(int node, Message.Fault fault) {
     Attempt attempt = runningAttempt();
     if (attempt.nodes.isOnlyChecked(node)) {
+      attempt.dropGuessesAt(node);
       return; // Should a call reach that node, it will repeat its fault.
     }
     attempt.nodes.addUnlessOnlyChecked(node);
@@ -376,6 +377,8 @@ public final class QueryCoordinator {
   public void lost(int node) {
     if (state instanceof Running(Attempt attempt) && attempt.nodes.contains(node)) {
       retry();
+    } else if (state instanceof Running(Attempt attempt)) {
+      attempt.dropGuessesAt(node);
     }
   }
 

@@ -143,6 +143,10 @@ final class ResultCollector {
     criticalPath = criticalPath.longest(path);
   }
 
+  void countConfirmed(int subgoals) {
+    confirmed += subgoals;
+  }
+
   /** For a later attempt to read, should the copies have forgotten them by then. */
   void keepChecked(Collection<Message.CheckedVersion> versions) {
     for (Message.CheckedVersion each : versions) {

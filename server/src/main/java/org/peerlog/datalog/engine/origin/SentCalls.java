@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.peerlog.datalog.engine.wire.WalkEntry;
@@ -10,43 +11,51 @@ final class SentCalls {
   private static final int USUAL_CALL_BYTES = 24;
 
   private final WalkSubgoals subgoals;
-  private final int[] numbers;
-  private final byte[] parts;
+  private final int mostCalls;
+  private final IntArrayList numbers;
+  private final ByteArrayList parts;
   private final IntArrayList peers = new IntArrayList(2);
-  private ByteWriter entries;
-  private int size;
+  private ByteWriter entries = new ByteWriter(0);
 
   SentCalls(WalkSubgoals subgoals, int mostCalls) {
     this.subgoals = subgoals;
-    numbers = new int[mostCalls];
-    parts = new byte[mostCalls];
-    entries = new ByteWriter(USUAL_CALL_BYTES * mostCalls);
+    this.mostCalls = mostCalls;
+    numbers = new IntArrayList(mostCalls);
+    parts = new ByteArrayList(mostCalls);
   }
 
   void add(int number, int askedParts) {
-    numbers[size] = number;
-    parts[size++] = (byte) askedParts;
-    if (!peers.contains(subgoals.peerOf(number))) { // A node has few.
-      peers.add(subgoals.peerOf(number));
+    if (isEmpty()) {
+      entries.reserve(USUAL_CALL_BYTES * mostCalls);
     }
+    addUnsent(number, askedParts);
     entries.putByte(askedParts).putRaw(subgoals.subgoal(number));
   }
 
+  /** For a call that needs no entry, since a kept record stands for it. */
+  void addUnsent(int number, int askedParts) {
+    numbers.add(number);
+    parts.add((byte) askedParts);
+    if (!peers.contains(subgoals.peerOf(number))) { // A node has few.
+      peers.add(subgoals.peerOf(number));
+    }
+  }
+
   int size() {
-    return size;
+    return numbers.size();
   }
 
   boolean isEmpty() {
-    return size == 0;
+    return numbers.isEmpty();
   }
 
   boolean hasRoom(int mostBytes) {
-    return size < numbers.length && (size == 0 || entries.size() < mostBytes);
+    return size() < mostCalls && (isEmpty() || entries.size() < mostBytes);
   }
 
   /** Once its entries have been taken. */
   long memoryBytes() {
-    return (Integer.BYTES + 1L) * numbers.length;
+    return (Integer.BYTES + 1L) * Math.max(mostCalls, size());
   }
 
   /** A run of {@link WalkEntry}s. It may be called only once. */
@@ -62,10 +71,10 @@ final class SentCalls {
   }
 
   int number(int place) {
-    return numbers[place];
+    return numbers.getInt(place);
   }
 
   int parts(int place) {
-    return parts[place];
+    return parts.getByte(place);
   }
 }

@@ -99,6 +99,9 @@ final class VisitQueues {
     /** Whether calls for that node's tables must wait, since nothing else limits them. */
     boolean isCongested(int node);
 
+    /** Whether a visit to that node would hold {@link Guesses}. */
+    boolean hasGuessesFor(int node);
+
     void visit(
         int node,
         int id,
@@ -169,6 +172,29 @@ final class VisitQueues {
     lane.checks.add(check);
     checksQueued++;
     review(lane, now);
+  }
+
+  /** A visit is to leave for that node with the next round, though no call may be due there. */
+  void addGuesses(int node, CriticalPath path) {
+    Lane lane = laneOf(node, path);
+    if (!lane.isWaiting) {
+      lane.isWaiting = true;
+      waiting.add(lane);
+    }
+  }
+
+  /** A guess that left with that visit now stands for this call, whose parts have been taken. */
+  void await(int node, int id, int number) {
+    Out visit = out.get(id);
+    if (visit == null) {
+      visit = new Out(node, new SentCalls(subgoals, 0));
+      out.put(id, visit);
+      lanes.get(node).visitsOut++;
+    }
+    outBytes -= visit.calls.memoryBytes();
+    visit.calls.addUnsent(number, WalkSubgoals.BOTH);
+    outBytes += visit.calls.memoryBytes();
+    callsOut++;
   }
 
   /** The calls of that visit. Null if it had none, or was not to that node, or has had a reply. */
@@ -357,14 +383,14 @@ final class VisitQueues {
         isAwaited |= visit(lane, take(lane, lane.due, lane.credit), checks, now);
         checks = List.of();
       }
-      isAwaited |= !checks.isEmpty() && visit(lane, new SentCalls(subgoals, 0), checks, now);
+      isAwaited |= (!checks.isEmpty() || !isAwaited) && visit(lane, new SentCalls(subgoals, 0), checks, now);
     }
     var _ = callTables(lane, lane.forTables, now);
     return isAwaited;
   }
 
   private boolean visit(Lane lane, SentCalls calls, List<Visit.Check> checks, long now) {
-    if (calls.isEmpty() && checks.isEmpty()) {
+    if (calls.isEmpty() && checks.isEmpty() && !sender.hasGuessesFor(lane.node)) {
       return false;
     }
     int id = nextId++;

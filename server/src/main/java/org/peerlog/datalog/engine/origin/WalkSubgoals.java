@@ -39,6 +39,9 @@ final class WalkSubgoals {
   /** It is in the list for its node's next visit. */
   private static final int DUE = 64;
 
+  /** It has no kept record, or one that this attempt has tried. */
+  private static final int MUST_CALL = 128;
+
   private static final int PEER_SHIFT = 8;
   private static final int STATE_MASK = (1 << PEER_SHIFT) - 1;
 
@@ -123,8 +126,43 @@ final class WalkSubgoals {
   Row subgoal(int number) {
     encoded.clear();
     encoded.putVarint(peerOf(number));
-    encoded.putRow(requireNonNull(walk).keys.row(number, view).keepFirst(walk.bindingWidth));
+    encoded.putRow(binding(number));
     return view.wrap(encoded.array(), 0, encoded.size());
+  }
+
+  /** It is valid until this is next used. */
+  Row binding(int number) {
+    return requireNonNull(walk).keys.row(number, view).keepFirst(walk.bindingWidth);
+  }
+
+  /** Whether the walk has come to it. The peer must be in the directory. */
+  boolean has(int peer, Row binding) {
+    encoded.clear();
+    encoded.putRaw(binding).putRaw(requireNonNull(walk).directory.encodedNameOf(peer, view));
+    int number = walk.keys.find(0, encoded.asRow());
+    return number >= 0 && (states.get(number) & BOTH) != 0;
+  }
+
+  /** How many subgoals it has. */
+  int size() {
+    return requireNonNull(walk).keys.size();
+  }
+
+  /** Whether a kept record, which has both parts, could serve for what it lacks. */
+  boolean mayBeKept(int number) {
+    return isWhollyUntaken(number) && !mustBeCalled(number);
+  }
+
+  boolean mustBeCalled(int number) {
+    return (states.get(number) & MUST_CALL) != 0;
+  }
+
+  void mustCall(int number) {
+    states.set(number, states.get(number) | MUST_CALL);
+  }
+
+  boolean isWhollyDone(int number) {
+    return ((states.get(number) >> DONE_SHIFT) & BOTH) == BOTH;
   }
 
   boolean isWanted(int number, int part) {
@@ -184,6 +222,10 @@ final class WalkSubgoals {
   /** How much of what sites have taken in this attempt is done, from 0 to 1. */
   double doneShare() {
     return partsTaken == 0 ? 0 : (double) partsDone / partsTaken;
+  }
+
+  int untakenCount() {
+    return untaken;
   }
 
   boolean hasUntaken() {

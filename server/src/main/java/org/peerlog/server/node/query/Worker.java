@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.Engine;
 import org.peerlog.datalog.engine.EngineHost;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.Message;
@@ -50,6 +51,7 @@ final class Worker implements EngineHost, Jobs.Job {
 
   private final Siblings siblings;
   private final @Nullable Worker learner;
+  private final KeptStore kept;
   private final Links links;
   private final Engine engine;
   private final Admissions admissions;
@@ -75,6 +77,7 @@ final class Worker implements EngineHost, Jobs.Job {
   Worker(
       int number,
       SiteContext context,
+      KeptStore kept,
       Links links,
       Jobs jobs,
       Admissions admissions,
@@ -84,6 +87,7 @@ final class Worker implements EngineHost, Jobs.Job {
     this.admissions = admissions;
     this.monitor = admissions.newMonitor();
     this.learner = learner;
+    this.kept = kept;
     this.links = links;
     this.engine = new Engine(context, this);
     this.waker = jobs.add("query-" + number, this);
@@ -213,6 +217,11 @@ final class Worker implements EngineHost, Jobs.Job {
     } catch (RuntimeException e) {
       log.error("A query worker met a bug; the query concerned will end at its deadline", e);
     }
+  }
+
+  @Override
+  public KeptStore keptStore() {
+    return kept;
   }
 
   @Override

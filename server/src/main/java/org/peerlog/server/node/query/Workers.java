@@ -28,6 +28,7 @@ import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
 import org.peerlog.datalog.engine.evaluation.RecordTokens;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Codec;
@@ -112,6 +113,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
           new Worker(
               i,
               context,
+              settings.kept(),
               links,
               jobs,
               admissions,
@@ -131,6 +133,10 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
         .register(metrics);
     Gauge.builder("peerlog.query.sites", () -> total(Engine.Footprint::openSites))
         .description("Queries with tables on this node")
+        .register(metrics);
+    Gauge.builder("peerlog.kept.disk", settings.kept(), KeptStore::diskBytes)
+        .description("Disk that the records of this node's earlier queries take")
+        .baseUnit("bytes")
         .register(metrics);
     measure(settings.hints(), metrics);
 
