@@ -58,6 +58,21 @@ class ProbesTest {
   }
 
   @Test
+  void probesGiveWayToANightAndThenFindEveryLoop() {
+    start(12, 30_000, _ -> true);
+    var _ = bills.addLoop(0);
+    load(_ -> true);
+    for (int tick = 0; tick < 600; tick++) {
+      nodes.forEach(node -> node.hints().noteLongVisit());
+      pass(SECOND / 10);
+    }
+    assertThat(count(Hints.Event.FRAMES)).isBetween(1L, nodes.size() * 2L * 65);
+
+    pass(5 * MINUTE);
+    assertThat(unknown()).isEmpty();
+  }
+
+  @Test
   void billsWithoutLoopsLeaveNoLinks() {
     start(7, 4000, _ -> true);
     load(_ -> true);

@@ -199,7 +199,7 @@ final class SiteSlots {
     }
     try {
       if (slot.visits == null) {
-        slot.visits = new VisitServer(opening, host::randomLong, host::busyPercent);
+        slot.visits = new VisitServer(opening, host::randomLong);
       }
       slot.visits.receive(visit);
     } catch (MemoryLimitException e) {

@@ -120,9 +120,13 @@ public final class MemoryBudget {
         && byOriginNode.values().stream().allMatch(bytes -> bytes < excess);
   }
 
+  public boolean isHalfFull() {
+    return heldBytes > limitBytes / 2;
+  }
+
   /** See {@link MemoryAccount#shouldHoldBack}. */
   boolean shouldHoldBack(MemoryAccount account) {
-    if (heldBytes <= limitBytes / 2) {
+    if (!isHalfFull()) {
       return false;
     }
     synchronized (this) {

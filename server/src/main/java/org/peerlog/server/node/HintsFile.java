@@ -25,6 +25,10 @@ import org.slf4j.LoggerFactory;
 final class HintsFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HintsFile.class);
   private static final long SAVE_SECONDS = 30;
+
+  /** A hub has tens of megabytes of links, a few of which change all the time. */
+  private static final long BYTES_PER_SECOND = 16 << 10;
+
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Is part of the checksum, so that a file in another format counts as damaged. */
@@ -36,6 +40,8 @@ final class HintsFile implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("hints").daemon().factory());
   private long savedChanges;
+  private long savedBytes;
+  private long allowedBytes;
 
   HintsFile(Path file, Hints hints) {
     this.file = file;
@@ -44,9 +50,10 @@ final class HintsFile implements AutoCloseable {
       load();
     }
     savedChanges = hints.changes();
+    savedBytes = hints.memoryBytes();
     var _ =
         saver.scheduleWithFixedDelay(
-            Failures.guarded(this::save), SAVE_SECONDS, SAVE_SECONDS, TimeUnit.SECONDS);
+            Failures.guarded(this::saveIfDue), SAVE_SECONDS, SAVE_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
@@ -70,8 +77,17 @@ final class HintsFile implements AutoCloseable {
     }
   }
 
+  /** The file is written whole, so a large one is written seldom, unless it has grown much. */
+  synchronized void saveIfDue() {
+    allowedBytes += SAVE_SECONDS * BYTES_PER_SECOND;
+    if (hints.memoryBytes() <= allowedBytes || hints.memoryBytes() > savedBytes * 5 / 4) {
+      save();
+    }
+  }
+
   private synchronized void save() {
     long changes = hints.changes();
+    long bytes = hints.memoryBytes();
     if (changes == savedChanges) {
       return;
     }
@@ -80,6 +96,8 @@ final class HintsFile implements AutoCloseable {
       write(draft);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       savedChanges = changes;
+      savedBytes = bytes;
+      allowedBytes = 0;
     } catch (IOException e) {
       LOG.warn("can't save {}; will try again: {}", file, e.toString());
     }

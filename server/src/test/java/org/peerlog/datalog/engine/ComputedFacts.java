@@ -1,16 +1,24 @@
 package org.peerlog.datalog.engine;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.store.Page;
 import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Paperwork;
+import org.peerlog.keelworks.Portfolios;
 import org.peerlog.keelworks.Writes;
 import org.peerlog.keelworks.graph.Parts;
 
@@ -23,6 +31,20 @@ import org.peerlog.keelworks.graph.Parts;
  */
 record ComputedFacts(Keelworks world, Writes writes, int peer, Program program, long version)
     implements Snapshot {
+  static final LongAdder READS = new LongAdder();
+
+  /** A part of every peer, whose bill lists that peer's products. */
+  private static final Value CATALOGUE = Value.of("catalogue");
+
+  /** The walk of that member's portfolio, as one plain audit. */
+  static Question portfolio(Peer member) {
+    String text =
+        "?- source@%s(catalogue, Part, Maker), status@Maker(Part, Status)."
+            .formatted(member.name());
+    Query query = Query.parse(text, Program.parse(""), false);
+    return new Question(member, "night", false, query, Map.of(), Dates.TODAY, Duration.ofHours(1));
+  }
+
   @Override
   public long epoch() {
     return 1;
@@ -49,7 +71,14 @@ record ComputedFacts(Keelworks world, Writes writes, int peer, Program program, 
       return scan(index, 0, new long[0], 0);
     }
     List<Value> cells = new ArrayList<>();
-    addFacts(index.relation(), Parts.named(key[0].toString()), cells);
+    READS.increment();
+    if (!key[0].equals(CATALOGUE)) {
+      addFacts(index.relation(), Parts.named(key[0].toString()), cells);
+    } else if (index.relation().equals("bom")) {
+      for (long product : Portfolios.productsOf(world, peer)) {
+        cells.addAll(List.of(CATALOGUE, nameOf(product), makerOf(product)));
+      }
+    }
     return new Page(cells.toArray(Value.NONE), cells.size() / index.columns().size(), null);
   }
 

@@ -61,7 +61,7 @@ import org.peerlog.supply.sweep.SweepGuard;
  * trip,jitter,loss,resend,audits", such as "100,40,10,0.5,200,600". Times are in milliseconds, and
  * the loss is a percentage. Each run asks new audits, so only the first is cold. Between runs,
  * "wait,S" lets S seconds pass and says how many loops are then known, and "forget,N" restarts node
- * N without its paths.
+ * N without its paths. "night,N" has N members ask for their portfolios as the next run begins.
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
@@ -70,19 +70,22 @@ import org.peerlog.supply.sweep.SweepGuard;
  * of the standard rules. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects}
  * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
  * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
- * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and
- * {@code -Dcertifiers=false} has no member ask one. {@code -Dslow=7,8} makes those nodes four times
- * as slow, and {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is
- * the stream of its audits, so that a run can repeat an earlier one.
+ * turn, and for ending a sleep, and {@code -Dread} for each read of facts and each row. {@code
+ * -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no
+ * member ask one. {@code -Dslow=7,8} makes those nodes four times as slow, and {@code
+ * -Dbacklog=false} has none tell of its backlog. A seventh number in a run is the stream of its
+ * audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
   private static final long PACKET_MICROS = Long.getLong("packet", 0);
   private static final long WAKE_MICROS = Long.getLong("wake", 0);
+  private static final long READ_MICROS = Long.getLong("read", 0);
   private static final double BYTE_MICROS = 0.03;
   private static final long VISIT_MICROS = Long.getLong("visit", 50);
   private static final double SPREAD = Double.parseDouble(System.getProperty("spread", "0"));
   private static final double BUSY_MEMORY_MICROS = 200_000;
+  private static final long QUIET_MICROS = 125_000;
   private static final int BUSIEST_ORIGINS = 6;
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
@@ -113,6 +116,7 @@ public final class RelayBenchmark implements Snapshots {
       new PriorityQueue<>(Comparator.comparingLong(Event::micros).thenComparingLong(Event::number));
   private final List<Machine> machines = new ArrayList<>();
   private final List<Long> waits = new ArrayList<>();
+  private final List<Long> nightWaits = new ArrayList<>();
   private final Writes writes = new Writes(WORLD);
   private final List<Program> programs = new ArrayList<>();
   private final Directory directory;
@@ -121,6 +125,7 @@ public final class RelayBenchmark implements Snapshots {
   private double loss;
   private double resend;
   private int stream = Integer.getInteger("stream", 1);
+  private int portfolios;
   private long micros;
   private long made;
   private long frames;
@@ -178,6 +183,10 @@ public final class RelayBenchmark implements Snapshots {
       machines.get(Integer.parseInt(words[1])).restart();
       return "done";
     }
+    if (words[0].equals("night")) {
+      portfolios = Integer.parseInt(words[1]);
+      return "with the next run";
+    }
     Map<Hints.Event, Long> before = pathEvents();
     String result =
         words[0].equals("wait")
@@ -224,6 +233,7 @@ public final class RelayBenchmark implements Snapshots {
     frames = 0;
     framesByKind.clear();
     packets = 0;
+    bytes = 0;
     machines.forEach(each -> each.busyMicros = 0);
     long learningBefore = pathEvents().getOrDefault(Hints.Event.FRAMES, 0L);
     var audits = new Audits(WORLD, SUBJECTS, run.length > 6 ? (long) run[6] : stream++);
@@ -233,8 +243,9 @@ public final class RelayBenchmark implements Snapshots {
       due += (long) (random.nextExponential() / run[0] * 1e6);
       Ask drawn = audits.next();
       Ask ask = IS_AT_MAKER ? Ask.audit(Parts.maker(drawn.subject()), drawn.subject()) : drawn;
-      at(due, () -> ask(ask));
+      at(due, () -> ask(EngineBenchmark.read(directory, ask), waits));
     }
+    runNight();
     runWhile(() -> waits.size() < count);
     long end = micros + TRAILING_MICROS;
     at(end, () -> {});
@@ -271,6 +282,20 @@ public final class RelayBenchmark implements Snapshots {
                 / lasted);
   }
 
+  private void runNight() {
+    for (int i = 0; i < portfolios; i++) {
+      ask(ComputedFacts.portfolio(directory.peers().get(programs.size() - 1 - i)), nightWaits);
+    }
+    runWhile(() -> nightWaits.size() < portfolios);
+    if (portfolios > 0) {
+      System.out.printf(
+          "night: the median %d ms, the last %d ms; with the audits so far, %d MB in %s%n",
+          nightWaits.get(portfolios / 2), nightWaits.getLast(), bytes >> 20, framesByKind);
+    }
+    portfolios = 0;
+    nightWaits.clear();
+  }
+
   private void runWhile(BooleanSupplier condition) {
     while (condition.getAsBoolean() && events.poll() instanceof Event next) {
       micros = next.micros;
@@ -286,22 +311,23 @@ public final class RelayBenchmark implements Snapshots {
     return counts;
   }
 
-  private void ask(Ask ask) {
-    Question question = EngineBenchmark.read(directory, ask);
+  private void ask(Question question, List<Long> ended) {
     long askedAt = micros;
     long query = random.nextLong();
     Machine origin = machines.get(question.origin().primary());
     var listener =
         new AnswerListener() {
           @Override
-          public void rows(List<Row> rows) {}
+          public void rows(List<Row> rows) {
+            origin.spend(READ_MICROS * rows.size() / origin.cores);
+          }
 
           @Override
           public void verdict(Verdict verdict) {
             if (!verdict.isComplete()) {
               throw new AssertionError(verdict.missing());
             }
-            waits.add((micros - askedAt) / 1000);
+            ended.add((micros - askedAt) / 1000);
           }
         };
     origin.submit(() -> origin.engine.ask(query, question, listener));
@@ -318,6 +344,8 @@ public final class RelayBenchmark implements Snapshots {
 
     /** Frames arrive in order, so a lost one holds up those behind it. */
     private final long[] lastArrivals;
+
+    private final long[] quietAt;
 
     // By query.
     private final Long2LongMap writtenAt = new Long2LongOpenHashMap();
@@ -349,6 +377,7 @@ public final class RelayBenchmark implements Snapshots {
       super(() -> micros / 1000, random);
       this.node = node;
       lastArrivals = new long[nodes];
+      quietAt = new long[nodes];
       restart();
     }
 
@@ -379,6 +408,7 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void send(int to, byte[] frame) {
       frames++;
+      spendOnReads();
       new LoadNote(TELLS_BACKLOG ? (int) (waitedMicros / 1000) : 0, LoadNote.NO_NODE, 0)
           .writeTo(frame);
       framesByKind.merge(Codec.decode(frame).getClass().getSimpleName(), 1L, Long::sum);
@@ -394,8 +424,20 @@ public final class RelayBenchmark implements Snapshots {
           () -> machines.get(to).receive(node, frame));
     }
 
+    /** A link that brings no bytes is pinged whenever no ping is under way. */
+    @Override
+    public void probe(int to) {
+      if (quietAt[to] <= micros) {
+        quietAt[to] = micros + (long) (roundTrip * 1000);
+        framesByKind.merge("PingOrPong", 2L, Long::sum);
+        spend(2 * (FRAME_MICROS + PACKET_MICROS) / cores);
+        machines.get(to).spend(2 * (FRAME_MICROS + PACKET_MICROS) / machines.get(to).cores);
+      }
+    }
+
     private void receive(int from, byte[] frame) {
       long arrivedAt = micros;
+      quietAt[from] = micros + QUIET_MICROS;
       Runnable take =
           () -> {
             waitedMicros += (Math.max(freeAt, micros) - arrivedAt - waitedMicros) / 32;
@@ -428,7 +470,15 @@ public final class RelayBenchmark implements Snapshots {
     /** Time stands still during a slice, so this also counts the slice into the rest after it. */
     @Override
     public long workMillis() {
+      if (READ_MICROS > 0) {
+        spendOnReads();
+        return freeAt / 1000;
+      }
       return (micros + 3 * VISIT_MICROS * hints.count(Hints.Event.PROBES) / 2) / 1000;
+    }
+
+    private void spendOnReads() {
+      spend(READ_MICROS * ComputedFacts.READS.sumThenReset() / cores);
     }
 
     private long learningMicros() {
@@ -469,6 +519,7 @@ public final class RelayBenchmark implements Snapshots {
       long before = learningMicros();
       engine.work();
       spend(learningMicros() - before);
+      spendOnReads();
       isTurnPlanned = false;
       if (engine.hasWork()) {
         planTurn();

@@ -31,6 +31,7 @@ import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkEntry;
+import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Dates;
@@ -213,13 +214,15 @@ class VisitServerTest {
   }
 
   @Test
-  void aVisitAsLargeAsItsCreditIsAnsweredWholeAndABusyNodeGivesLess() {
+  void aVisitAsLargeAsItsCreditIsAnsweredWholeAndOnlyWantOfMemoryLowersIt() {
     use(peers);
     int credit = ask(longVisitOf(100), 1).credit();
     VisitReply full = ask(longVisitOf(credit), 1);
     peers.setBusy(NODE, 100);
 
     assertThat(read(partsUpTo(credit), full)).hasSize(credit);
+    assertThat(ask(longVisitOf(100), 1).credit()).isGreaterThanOrEqualTo(credit);
+    peers.memory(NODE).open(new Asker(1, "other")).reserve(peers.memory(NODE).limitBytes() / 2);
     assertThat(ask(longVisitOf(100), 1).credit()).isBetween(1, credit / 3);
   }
 

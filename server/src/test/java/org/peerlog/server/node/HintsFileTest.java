@@ -58,6 +58,29 @@ class HintsFileTest {
   }
 
   @Test
+  void aLargeFileIsWrittenSoonIfItGrowsAndSeldomIfAFewLinksChange(@TempDir Path folder)
+      throws IOException {
+    Path file = folder.resolve("paths");
+    var hints = new Hints(PathSettings.of(1 << 30, 12), new byte[] {1}, () -> 0);
+    try (var saved = new HintsFile(file, hints)) {
+      for (int id = 0; id < 50_000; id++) {
+        hints.keep(
+            new Link(new LinkKey(id, 1, 2), call(1, "p" + id), Map.of(), 0, Row.EMPTY, 3, 5));
+      }
+      saved.saveIfDue();
+      assertThat(Files.deleteIfExists(file)).isTrue();
+
+      int writesInAnHour = 0;
+      for (int look = 0; look < 120; look++) {
+        hints.keep(LINK);
+        saved.saveIfDue();
+        writesInAnHour += Files.deleteIfExists(file) ? 1 : 0;
+      }
+      assertThat(writesInAnHour).isBetween(1, 6);
+    }
+  }
+
+  @Test
   void aFileWithoutKeysIsIgnored(@TempDir Path folder) throws IOException {
     var secretAndNoSweeps = new byte[Long.BYTES + 1];
     var crc = new CRC32C();

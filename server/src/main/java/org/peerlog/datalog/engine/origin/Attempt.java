@@ -104,7 +104,12 @@ final class Attempt implements AttemptWalk.Host {
     this.paths = new PathRelay(route, directory);
     this.startedAt = context.nowMillis();
     this.probes =
-        new StallProbes(context, () -> withVisits(ledger.sample()), deadline, this::check);
+        new StallProbes(
+            context,
+            () -> withVisits(ledger.sample()),
+            deadline,
+            this::check,
+            () -> walk == null ? 0 : walk.visits.probeGapMillis(context.nowMillis()));
   }
 
   void start(Question question, Pinning pinning) {
@@ -247,7 +252,7 @@ final class Attempt implements AttemptWalk.Host {
   }
 
   long wakesAt() {
-    long visitsDueAt = walk == null ? Long.MAX_VALUE : walk.visits.dueAt(context.nowMillis());
+    long visitsDueAt = walk == null ? Long.MAX_VALUE : walk.visits.dueAt();
     return Math.min(
         Math.min(probes.wakesAt(), repliesDueAt()), Math.min(batchRelay.dueAt(), visitsDueAt));
   }
@@ -370,6 +375,9 @@ final class Attempt implements AttemptWalk.Host {
    * @return all those nodes
    */
   IntSet finish(boolean mayRetry) {
+    if (walk != null) {
+      walk.visits.close();
+    }
     var finish = new Message.Finish(query, id, mayRetry);
     boolean canWait =
         isIdle() && (nodes.size() > FEW_NODES || context.pullPolicy().hasManyQueries());
@@ -453,7 +461,7 @@ final class Attempt implements AttemptWalk.Host {
 
   private void check(int node) {
     if (walk != null) {
-      walk.visits.probe(node, context.nowMillis());
+      walk.visits.probe(node);
     }
     if (nodes.mayHaveSite(node)) {
       send(node, new Message.Check(query, id));

@@ -101,6 +101,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
                 policy.isNetworkSlow(),
                 of.startedAt + narrowMillis,
                 of.deadline,
+                host.millisLeft() > context.limits().longWalkMillis() ? policy.longWalks : null,
                 context.limits()));
     records = new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.rows, this);
   }
@@ -141,9 +142,9 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
         if (!reply.paths().hints().isEmpty()) {
           paths().takeHints(reply.paths());
         }
-        visits.replied(reply.visit(), reply.credit(), takenAt);
+        visits.replied(reply.visit(), reply.credit());
       } else if (reply.records().length() == 0) {
-        visits.takeOvertaken(sender, reply.visit(), takenAt).forEach(records::callAgain);
+        visits.takeOvertaken(sender, reply.visit()).forEach(records::callAgain);
       }
     } catch (MalformedException _) {
       throw new FaultException(new FaultCause.LinkLost(sender));
@@ -184,7 +185,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public void check(Visit.Check check, int node) {
-    visits.addCheck(node, check, takenPath, takenAt);
+    visits.addCheck(node, check, takenPath);
   }
 
   @Override
@@ -277,7 +278,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public void dueForTables(int node, int number, int parts) {
-    visits.addForTables(node, number, parts, takenPath, takenAt);
+    visits.addForTables(node, number, parts, takenPath);
   }
 
   @Override

@@ -44,6 +44,8 @@ public final class PullPolicy {
   /** After this long, a peer that has refused an open call is tried again. */
   private static final long REFUSAL_MEMORY_MILLIS = 600_000;
 
+  final LongWalks longWalks = new LongWalks();
+
   private final Int2LongMap directUntil = new Int2LongLinkedOpenHashMap(0);
   private double roundTripMillis = Double.NaN;
   private double othersLoad;

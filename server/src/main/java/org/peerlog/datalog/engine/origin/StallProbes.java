@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.peerlog.datalog.directory.Peer;
 
@@ -23,6 +24,7 @@ final class StallProbes {
   private final CoordinatorContext context;
   private final Supplier<Collection<Ledger.Outstanding>> awaited;
   private final IntConsumer sendCheck;
+  private final LongSupplier leastGapMillis;
   private final long startedAt;
   private final long deadline;
   private final IntSet quietNodes = new IntLinkedOpenHashSet(0);
@@ -35,16 +37,19 @@ final class StallProbes {
   /**
    * @param awaited a sample of the ledger's messages, and the visits that are out
    * @param sendCheck has a node find out whether what it has sent was lost
+   * @param leastGapMillis between probes of one kind
    */
   StallProbes(
       CoordinatorContext context,
       Supplier<Collection<Ledger.Outstanding>> awaited,
       long deadline,
-      IntConsumer sendCheck) {
+      IntConsumer sendCheck,
+      LongSupplier leastGapMillis) {
     this.context = context;
     this.awaited = awaited;
     this.deadline = deadline;
     this.sendCheck = sendCheck;
+    this.leastGapMillis = leastGapMillis;
     startedAt = context.nowMillis();
     lookAt = startedAt + LOOK_MILLIS;
     moved();
@@ -55,7 +60,7 @@ final class StallProbes {
   }
 
   void moved() {
-    stallMillis = STALL_MILLIS;
+    stallMillis = Math.max(STALL_MILLIS, 2 * leastGapMillis.getAsLong());
     movedAt = context.nowMillis();
     checkAt = movedAt + stallMillis;
   }
@@ -94,7 +99,8 @@ final class StallProbes {
       return;
     }
     // It takes two looks to find a node quiet, and both must fit in the wait for a hedge.
-    lookAt = now + Math.max(LOOK_MILLIS, millisAtStake / Hedging.AGE_DIVISOR / 2);
+    long gap = Math.max(LOOK_MILLIS, leastGapMillis.getAsLong());
+    lookAt = now + Math.max(gap, millisAtStake / Hedging.AGE_DIVISOR / 2);
     IntSet owing = new IntLinkedOpenHashSet();
     awaited.get().forEach(each -> owing.add(each.message().node()));
     owing.remove(context.node());
@@ -112,7 +118,7 @@ final class StallProbes {
     if (now < checkAt) {
       return;
     }
-    stallMillis = Math.min(2 * stallMillis, MAX_STALL_MILLIS);
+    stallMillis = Math.max(stallMillis, Math.min(2 * stallMillis, MAX_STALL_MILLIS));
     checkAt = now + stallMillis;
     // A node that only has yet to answer is probably busy, and checks from all would swamp it.
     boolean checksAll =

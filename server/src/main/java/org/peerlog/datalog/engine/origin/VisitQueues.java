@@ -4,10 +4,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.EngineLimits;
@@ -18,9 +20,10 @@ import org.peerlog.datalog.engine.wire.Visit;
  * Holds what one attempt's walk has for each node, and decides when that leaves. See
  * journal/visits-at-the-origin.md.
  *
- * <p>A usual walk goes in {@link Round}s. A <i>long</i> walk, which is large and has minutes left,
- * has none: a node's calls leave once they are many or old, and no visit to it is out. So work
- * waits at origins, and a slow supplier gets fewer and larger frames.
+ * <p>A usual walk goes in {@link Round}s. A <i>long</i> walk is large, and began with minutes left.
+ * It has one visit out to each node, within its share of the {@link LongWalks}, and its round lasts
+ * until none is out. Meanwhile only full visits leave, so a slow supplier's trickle does not break
+ * the others' into crumbs.
  *
  * <p>Invariant: a call that has been added is in a queue, or in a visit that is out, or has been
  * given to the {@link Sender} for the tables, until the reply to its visit comes.
@@ -40,7 +43,8 @@ final class VisitQueues {
   /** Whatever a node's credit is. */
   private static final int MOST_CALLS = 16_384;
 
-  private static final long LONG_WALK_WAIT_MILLIS = 1000;
+  /** A long walk's visit is full at so many times the calls of a usual one, or at its credit. */
+  private static final int LONG_VISIT_FACTOR = 4;
 
   /** A narrow round goes to one in so many of the nodes that are due. */
   private static final int NARROW_SHARE = 5;
@@ -65,11 +69,14 @@ final class VisitQueues {
   /** The lanes that have something which may leave with the next round, oldest first. */
   private final SequencedSet<Lane> waiting = new LinkedHashSet<>();
 
-  /** Those of them that need not wait for it. */
-  private final List<Lane> full = new ArrayList<>(0);
+  /** The lanes that need not wait for it, oldest first. */
+  private final Queue<Lane> full = new ArrayDeque<>(0);
 
   /** The lanes whose calls for the tables wait for a link to drain. */
   private final List<Lane> heldBack = new ArrayList<>(0);
+
+  /** Null until the walk is long. */
+  private LongWalks.@Nullable Share share;
 
   private long retryAt = Long.MAX_VALUE;
   private long callsAdded;
@@ -82,12 +89,14 @@ final class VisitQueues {
   /**
    * @param narrowUntil until then, a small round goes to only some of the nodes that are due. What
    *     those call joins what waits for the others, so there are more rounds, but fewer frames.
+   * @param longWalks null if it has too little time to be one
    */
   record Pace(
       int originNode,
       boolean isNetworkSlow,
       long narrowUntil,
       long deadline,
+      @Nullable LongWalks longWalks,
       EngineLimits limits) {}
 
   record Out(int node, SentCalls calls) {}
@@ -126,7 +135,6 @@ final class VisitQueues {
     boolean isWaiting;
     boolean isFull;
     boolean isHeldBack;
-    long waitsSince;
 
     Lane(int node) {
       this.node = node;
@@ -147,28 +155,32 @@ final class VisitQueues {
   void add(int node, int number, CriticalPath path, long now) {
     Lane lane = laneOf(node, path);
     lane.due.enqueue(number);
-    callsAdded++;
+    if (++callsAdded > pace.limits.batchBytes() / LARGE_WALK_DIVISOR
+        && share == null
+        && pace.longWalks != null) {
+      share = pace.longWalks.new Share(now, pace.deadline, nextId);
+    }
     callsQueued++;
-    review(lane, now);
+    review(lane);
   }
 
   /** Those parts must have been taken. */
-  void addForTables(int node, int number, int parts, CriticalPath path, long now) {
+  void addForTables(int node, int number, int parts, CriticalPath path) {
     Lane lane = laneOf(node, path);
     lane.forTables.enqueue(number);
     lane.forTables.enqueue(parts);
     callsQueued++;
-    review(lane, now);
+    review(lane);
   }
 
-  void addCheck(int node, Visit.Check check, CriticalPath path, long now) {
+  void addCheck(int node, Visit.Check check, CriticalPath path) {
     Lane lane = laneOf(node, path);
     if (lane.checks.isEmpty()) {
       lane.checks = new ArrayList<>(2);
     }
     lane.checks.add(check);
     checksQueued++;
-    review(lane, now);
+    review(lane);
   }
 
   /** The calls of that visit. Null if it had none, or was not to that node, or has had a reply. */
@@ -177,24 +189,24 @@ final class VisitQueues {
   }
 
   /** The reply to a visit that is out has been taken whole. Until then its peers owe an answer. */
-  void replied(int id, int credit, long now) {
+  void replied(int id, int credit) {
     Lane lane = close(id);
     lane.credit = Math.clamp(credit, 1, MOST_CALLS);
-    review(lane, now);
+    review(lane);
   }
 
   /**
    * Sends an empty visit after any that are out to that node. It keeps nothing of a visit that it
    * has answered, so it can't tell that a reply was lost. But it answers in order.
    */
-  void probe(int node, long now) {
+  void probe(int node) {
     if (lanes.get(node) instanceof Lane lane && lane.visitsOut > 0) {
-      sender.visit(node, nextId++, new SentCalls(subgoals, 0), List.of(), lane.path, isLong(now));
+      sender.visit(node, nextId++, new SentCalls(subgoals, 0), List.of(), lane.path, share != null);
     }
   }
 
   /** That node has answered a visit with no calls. Returns the earlier ones that are still out. */
-  List<SentCalls> takeOvertaken(int node, int id, long now) {
+  List<SentCalls> takeOvertaken(int node, int id) {
     if (!(lanes.get(node) instanceof Lane lane && lane.visitsOut > 0)) {
       return List.of();
     }
@@ -202,7 +214,7 @@ final class VisitQueues {
     for (int earlier : out.keySet().toIntArray()) {
       if (earlier < id && callsOf(node, earlier) instanceof SentCalls calls) {
         overtaken.add(calls);
-        review(close(earlier), now);
+        review(close(earlier));
       }
     }
     return overtaken;
@@ -211,6 +223,9 @@ final class VisitQueues {
   private Lane close(int id) {
     Out visit = out.remove(id);
     callsOut -= visit.calls.size();
+    if (share != null) {
+      share.closed(id, visit.calls.size());
+    }
     outBytes -= visit.calls.memoryBytes();
     Lane lane = lanes.get(visit.node);
     lane.visitsOut--;
@@ -229,6 +244,18 @@ final class VisitQueues {
     return callsQueued == 0 && out.isEmpty();
   }
 
+  /** See {@link LongWalks.Share#probeGapMillis}. */
+  long probeGapMillis(long now) {
+    return share == null ? 0 : share.probeGapMillis(now);
+  }
+
+  /** The attempt is over. */
+  void close() {
+    if (share != null) {
+      share.close();
+    }
+  }
+
   /** The oldest first. */
   Collection<Out> out() {
     return out.values();
@@ -242,8 +269,8 @@ final class VisitQueues {
   }
 
   /** When to call {@link #sendDue}, or {@link Long#MAX_VALUE} if there is nothing to send. */
-  long dueAt(long now) {
-    return full.isEmpty() ? Math.min(waitingDueAt(now), retryAt) : Long.MIN_VALUE;
+  long dueAt() {
+    return full.isEmpty() || !hasWindow() ? Math.min(roundDueAt(), retryAt) : Long.MIN_VALUE;
   }
 
   void sendDue(long now) {
@@ -256,35 +283,27 @@ final class VisitQueues {
         send(lane, now);
       }
     }
-    if (waitingDueAt(now) <= now) {
-      if (isLong(now) && !out.isEmpty()) {
-        while (!waiting.isEmpty() && waitingDueAt(now) <= now) {
-          send(waiting.getFirst(), now);
-        }
-      } else {
-        sendRound(now);
-      }
+    if (roundDueAt() <= now) {
+      sendRound(now);
     }
-    while (!full.isEmpty()) {
-      Lane lane = full.removeLast();
+    while (hasWindow() && full.poll() instanceof Lane lane) {
       if (lane.isFull) {
         send(lane, now);
       }
     }
   }
 
-  private long waitingDueAt(long now) {
+  private long roundDueAt() {
     if (waiting.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    return isLong(now) && !out.isEmpty()
-        ? waiting.getFirst().waitsSince + LONG_WALK_WAIT_MILLIS
+    return share != null && !(out.isEmpty() && full.isEmpty())
+        ? share.roundEndsAt()
         : round.endsAt();
   }
 
-  private boolean isLong(long now) {
-    return callsAdded > pace.limits.batchBytes() / LARGE_WALK_DIVISOR
-        && pace.deadline - now > pace.limits.longWalkMillis();
+  private boolean hasWindow() {
+    return share == null || share.hasRoom();
   }
 
   private Lane laneOf(int node, CriticalPath path) {
@@ -298,30 +317,33 @@ final class VisitQueues {
   }
 
   /** Puts the lane in the lists that it now belongs in. */
-  private void review(Lane lane, long now) {
+  private void review(Lane lane) {
     if (lane.isFull || lane.isHeldBack) {
       return;
     }
     int forTables = lane.forTables.size() / 2;
-    lane.isFull = forTables >= fullCalls || (lane.due.size() >= fullCalls && hasRoom(lane, now));
+    int enough = share == null ? fullCalls : Math.min(lane.credit, LONG_VISIT_FACTOR * fullCalls);
+    lane.isFull = forTables >= fullCalls || (lane.due.size() >= enough && hasRoom(lane));
     if (lane.isFull) {
       full.add(lane);
     }
     boolean hasCalls = forTables > 0 || (!lane.due.isEmpty() && lane.visitsOut == 0);
     if (!lane.isWaiting && (lane.isFull || hasCalls || !lane.checks.isEmpty())) {
       lane.isWaiting = true;
-      lane.waitsSince = now;
       waiting.add(lane);
     }
   }
 
-  private boolean hasRoom(Lane lane, long now) {
-    return lane.visitsOut < (isLong(now) ? 1 : MOST_OUT);
+  private boolean hasRoom(Lane lane) {
+    return lane.visitsOut < (share == null ? MOST_OUT : 1);
   }
 
   private void sendRound(long now) {
     List<Lane> leaving = new ArrayList<>(waiting);
     round.begin(now);
+    if (share != null) {
+      share.beginRound(now, nextId);
+    }
     if (now < pace.narrowUntil && callsQueued <= NARROW_ROUND_CALLS && checksQueued == 0) {
       // A visit to the origin's own node takes no frame.
       leaving =
@@ -334,7 +356,12 @@ final class VisitQueues {
     }
     for (Lane lane : leaving) {
       boolean hasChecks = !lane.checks.isEmpty();
-      if (send(lane, now)) {
+      if (!hasWindow()) {
+        if (!lane.isFull) {
+          lane.isFull = true;
+          full.add(lane);
+        }
+      } else if (send(lane, now)) {
         round.await(lane.node, hasChecks);
       }
     }
@@ -353,17 +380,17 @@ final class VisitQueues {
     if (!sender.takesVisits(lane.node)) {
       isAwaited = callTables(lane, lane.due, now);
     } else {
-      while (maySendCalls && !lane.due.isEmpty() && hasRoom(lane, now)) {
-        isAwaited |= visit(lane, take(lane, lane.due, lane.credit), checks, now);
+      while (maySendCalls && !lane.due.isEmpty() && hasRoom(lane)) {
+        isAwaited |= visit(lane, take(lane, lane.due, lane.credit), checks);
         checks = List.of();
       }
-      isAwaited |= !checks.isEmpty() && visit(lane, new SentCalls(subgoals, 0), checks, now);
+      isAwaited |= !checks.isEmpty() && visit(lane, new SentCalls(subgoals, 0), checks);
     }
     var _ = callTables(lane, lane.forTables, now);
     return isAwaited;
   }
 
-  private boolean visit(Lane lane, SentCalls calls, List<Visit.Check> checks, long now) {
+  private boolean visit(Lane lane, SentCalls calls, List<Visit.Check> checks) {
     if (calls.isEmpty() && checks.isEmpty()) {
       return false;
     }
@@ -372,10 +399,13 @@ final class VisitQueues {
       out.put(id, new Out(lane.node, calls));
       lane.visitsOut++;
       callsOut += calls.size();
+      if (share != null) {
+        share.sent(calls.size());
+      }
       outBytes += calls.memoryBytes();
     }
     // With few calls in hand it is down to its last chains, which their nodes had better follow.
-    boolean isLong = isLong(now) && 4 * (callsQueued + callsOut) >= fullCalls;
+    boolean isLong = share != null && 4 * (callsQueued + callsOut) >= fullCalls;
     sender.visit(lane.node, id, calls, checks, lane.path, isLong);
     return true;
   }

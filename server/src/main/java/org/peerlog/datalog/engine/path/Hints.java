@@ -69,6 +69,8 @@ public final class Hints {
    */
   private volatile long[] filter = new long[1];
 
+  private final LongAdder longVisits = new LongAdder();
+
   private int filtered;
   private long bytes;
   private long changes;
@@ -130,6 +132,15 @@ public final class Hints {
   /** Grows whenever there is something new to save. */
   public synchronized long changes() {
     return changes;
+  }
+
+  /** The node has answered a long walk, to which its probes give way. */
+  public void noteLongVisit() {
+    longVisits.increment();
+  }
+
+  long takeLongVisits() {
+    return longVisits.sumThenReset();
   }
 
   public long count(Event event) {

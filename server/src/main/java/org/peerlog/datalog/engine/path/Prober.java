@@ -58,6 +58,14 @@ final class Prober {
   /** A probe gains nothing by haste, so its frames are few and large. */
   private static final long LONGEST_WAIT_MILLIS = 4000;
 
+  /** Each visit of a long walk makes it night for so long. One portfolio barely does. */
+  private static final long NIGHT_MILLIS_PER_VISIT = 200;
+
+  private static final long LONGEST_NIGHT_MILLIS = 30_000;
+
+  /** At night there is one slice, and so one frame, in so long. */
+  private static final long NIGHT_PAUSE_MILLIS = 500;
+
   private static final int PROBE_BYTES = 1024;
 
   private final Hints hints;
@@ -77,6 +85,8 @@ final class Prober {
   private int renewedIn;
   private long lookAt;
   private long restsUntil = Long.MIN_VALUE;
+  private long nightEndsAt = Long.MIN_VALUE;
+  private long pausesUntil = Long.MIN_VALUE;
   private long now;
   private long chance;
   private int fuel;
@@ -109,14 +119,19 @@ final class Prober {
 
   long wakesAt() {
     boolean hasWork = !waiting.isEmpty() || !due.isEmpty() || toRenew.hasNext();
-    return Math.min(
-        Math.min(outbox.dueAt(), lookAt),
-        hasWork ? Math.max(restsUntil, mapper.mayBeginAt()) : Long.MAX_VALUE);
+    long workAt = hasWork ? Math.max(restsUntil, mapper.mayBeginAt()) : Long.MAX_VALUE;
+    return Math.max(pausesUntil, Math.min(Math.min(outbox.dueAt(), lookAt), workAt));
   }
 
   /** Works for one slice. If that throws, only the step in hand is lost. */
   void work() {
     now = context.nowMillis();
+    if (now < pausesUntil) {
+      return;
+    }
+    nightEndsAt = Math.max(nightEndsAt, now) + NIGHT_MILLIS_PER_VISIT * hints.takeLongVisits();
+    nightEndsAt = Math.min(nightEndsAt, now + LONGEST_NIGHT_MILLIS);
+    pausesUntil = Math.min(nightEndsAt, now + NIGHT_PAUSE_MILLIS);
     outbox.sendIfDue(now);
     if (lookAt <= now) {
       look();

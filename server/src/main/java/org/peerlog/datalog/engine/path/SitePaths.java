@@ -122,8 +122,16 @@ public final class SitePaths {
   /** Describes the message whose calls come next, and so many hops lie behind it. */
   public void beginMessage(int hops, int bytes, long query) {
     int spacing = isDeep(hops - 2 * HOPS_PER_MAPPING) ? HOPS_PER_LATER_MAPPING : HOPS_PER_MAPPING;
-    deepCallsLeft = isDeep(hops) && (hops + query) % spacing == 0 ? MOST_MAPPINGS_PER_HOP : 0;
+    deepCallsLeft =
+        mappingsLeft > 0 && isDeep(hops) && (hops + query) % spacing == 0
+            ? MOST_MAPPINGS_PER_HOP
+            : 0;
     skipsCalls = areHopsCheap() && bytes > THIN_MESSAGE_BYTES;
+  }
+
+  /** A long walk is deep wherever it is, and meets every loop. Probes find those for less. */
+  public void askForNoMappings() {
+    mappingsLeft = 0;
   }
 
   /** Whether a call from another peer is worth giving to {@link #hintFor}. It costs one hash. */

@@ -142,14 +142,14 @@ final class VisitRun {
     return hints;
   }
 
-  /** As many calls as would fill a reply, if they are like these. A busy node gives fewer. */
-  int credit(int busyPercent) {
+  /** As many calls as would fill a reply, if they are like these, however busy the node is. */
+  int credit(boolean isMemoryShort) {
     double used =
         Math.max(
             (double) out.size() / fullBytes, (double) (agenda.spent() - fuelBefore) / fullFuel);
     double fitting = head == 0 ? Visit.FIRST_CREDIT : Math.min(MOST_CREDIT, 0.9 * head / used);
     fitting = isFull() ? fitting : Math.max(fitting, LEAST_USUAL_CREDIT);
-    return (int) Math.max(1, fitting * (1 - 0.0075 * Math.min(100, busyPercent)));
+    return (int) Math.max(1, isMemoryShort ? fitting / 4 : fitting);
   }
 
   /** Once the reply has been sent. */

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.path.SitePaths;
@@ -35,6 +34,9 @@ public final class VisitServer implements SlicedWork {
   private static final int VISIT_BYTES = 256;
   private static final int RECENT_VISITS = 16;
 
+  /** A long walk's records are mostly on disk, and an audit that comes waits for the slice. */
+  private static final int LONG_SLICE_DIVISOR = 8;
+
   /** A long walk's paths are begun afresh once they hold so much. */
   private static final long MOST_PATH_BYTES = 256 << 10;
 
@@ -43,7 +45,6 @@ public final class VisitServer implements SlicedWork {
   private final Agenda agenda;
   private final LocalPeers peers;
   private final LongSupplier freshIds;
-  private final IntSupplier busyPercent;
   private final ArrayDeque<Visit> waiting = new ArrayDeque<>(1);
   private final Set<Message.Failure> failures = new LinkedHashSet<>(0);
 
@@ -66,10 +67,9 @@ public final class VisitServer implements SlicedWork {
   /**
    * @param freshIds which no member can predict
    */
-  public VisitServer(SiteOpening attempt, LongSupplier freshIds, IntSupplier busyPercent) {
+  public VisitServer(SiteOpening attempt, LongSupplier freshIds) {
     this.attempt = attempt;
     this.freshIds = freshIds;
-    this.busyPercent = busyPercent;
     memory = attempt.evaluation.memory();
     memory.reserve(SERVER_BYTES);
     agenda = new Agenda(attempt.evaluation.workspace(), memory, () -> 0);
@@ -104,8 +104,9 @@ public final class VisitServer implements SlicedWork {
     boolean isFirstSlice = !hasWorked;
     hasWorked = true;
     hasWorkedSinceLog = true;
-    agenda.refuel(attempt.evaluation.limits().sliceFuel());
     Visit visit = waiting.element();
+    int fuel = attempt.evaluation.limits().sliceFuel();
+    agenda.refuel(visit.isLong() ? Math.ceilDiv(fuel, LONG_SLICE_DIVISOR) : fuel);
     VisitRun current;
     try {
       current = run != null ? run : begin(visit);
@@ -183,6 +184,10 @@ public final class VisitServer implements SlicedWork {
       hasWorkedSinceLog = true;
       pathMemory = memory.openAnother();
       paths = attempt.newPaths(freshIds.getAsLong(), pathMemory);
+      paths.askForNoMappings();
+    }
+    if (visit.isLong()) {
+      attempt.context.hints().noteLongVisit();
     }
     paths.beginMessage(visit.criticalPath().hops(), visit.calls().length, attempt.query);
     paths.receiveChecks(visit.checks());
@@ -203,7 +208,7 @@ public final class VisitServer implements SlicedWork {
             attempt.attempt,
             visit.id(),
             criticalPath,
-            done.credit(visit.isLong() ? busyPercent.getAsInt() : 0),
+            done.credit(visit.isLong() && attempt.context.memory().isHalfFull()),
             peers.takeWork(/* isAlone= */ true, /* hasTimes= */ true),
             List.copyOf(failures),
             messages,

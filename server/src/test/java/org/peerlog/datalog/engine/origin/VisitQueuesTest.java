@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
@@ -39,6 +40,7 @@ class VisitQueuesTest implements VisitQueues.Sender {
   private final List<Sent> sent = new ArrayList<>();
   private final Set<Integer> older = new HashSet<>();
   private final Set<Integer> congested = new HashSet<>();
+  private final LongWalks longWalks = new LongWalks();
   private VisitQueues queues = queues(AUDIT_MILLIS, Long.MIN_VALUE);
   private long parts;
 
@@ -78,7 +80,7 @@ class VisitQueuesTest implements VisitQueues.Sender {
     call(1, 1, 40);
     call(2, 1, 40);
 
-    assertThat(queues.dueAt(40)).isEqualTo(60);
+    assertThat(queues.dueAt()).isEqualTo(60);
     assertThat(send(60)).extracting(Sent::node).containsExactly(2);
     reply(first.getFirst(), 1024, 500);
     assertThat(send(500)).extracting(Sent::node).containsExactly(1);
@@ -114,7 +116,7 @@ class VisitQueuesTest implements VisitQueues.Sender {
     IntStream.range(1, 5).forEach(node -> call(node, 1, 140));
     assertThat(send(140)).hasSize(1);
 
-    assertThat(queues.dueAt(140)).isEqualTo(150);
+    assertThat(queues.dueAt()).isEqualTo(150);
     assertThat(send(150)).hasSize(3);
   }
 
@@ -133,7 +135,7 @@ class VisitQueuesTest implements VisitQueues.Sender {
     call(1, 9000, 0);
     Sent last = send(0).getFirst();
     for (int credit : List.of(100, 4000, 1)) {
-      assertThat(queues.dueAt(1)).isEqualTo(Long.MAX_VALUE);
+      assertThat(queues.dueAt()).isEqualTo(Long.MAX_VALUE);
       reply(last, credit, 1);
       last = send(1).getFirst();
       assertThat(last.calls.size()).isEqualTo(credit);
@@ -141,13 +143,13 @@ class VisitQueuesTest implements VisitQueues.Sender {
   }
 
   @Test
-  void aLongWalksFewCallsWaitASecondForMoreUnlessNothingIsOut() {
+  void aYoungLongWalksFewCallsWaitASecondForMoreUnlessNothingIsOut() {
     queues = queues(NIGHT_MILLIS, Long.MIN_VALUE);
     IntStream.range(1, 6).forEach(node -> call(node, 1000, 0));
     List<Sent> out = send(0);
     call(7, 10, 5);
-    assertThat(queues.dueAt(5)).isEqualTo(1005);
-    out.addAll(send(1005));
+    assertThat(queues.dueAt()).isEqualTo(1000);
+    out.addAll(send(1000));
 
     call(8, 1, 1010);
     out.forEach(visit -> reply(visit, 1024, 1010));
@@ -155,8 +157,56 @@ class VisitQueuesTest implements VisitQueues.Sender {
   }
 
   @Test
+  void aSlowSuppliersTrickleDoesNotBreakTheOthersVisitsIntoCrumbs() {
+    queues = queues(NIGHT_MILLIS, Long.MIN_VALUE);
+    call(1, 61_024, 0);
+    Sent slow = send(0).getFirst();
+    int visits = 0;
+    for (long now = 1000; now <= 600_000; now += 1000) {
+      reply(slow, 100, now);
+      for (int node = 2; node < NODES; node++) {
+        call(node, 2, now);
+      }
+      for (Sent each : send(now)) {
+        if (each.node == 1) {
+          slow = each;
+        } else {
+          visits++;
+          reply(each, 1024, now);
+        }
+      }
+    }
+
+    assertThat(visits / (NODES - 2)).isBetween(5, 25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 6})
+  void longWalksShareOneWindowWhichSilentNodesDoNotKeepShut(int walks) {
+    List<VisitQueues> all = new ArrayList<>();
+    for (int walk = 0; walk < walks; walk++) {
+      queues = queues(NIGHT_MILLIS, Long.MIN_VALUE);
+      all.add(queues);
+      IntStream.range(0, NODES).forEach(node -> call(node, 1024, 0));
+    }
+    int callsOut = 0;
+    for (VisitQueues each : all) {
+      queues = each;
+      List<Sent> first = send(0);
+      callsOut += first.stream().mapToInt(visit -> visit.calls.size()).sum();
+      assertThat(queues.dueAt()).isEqualTo(1000);
+      reply(first.getFirst(), 1024, 1);
+      assertThat(send(1)).hasSize(1);
+    }
+    assertThat(callsOut).isEqualTo(LongWalks.WINDOW_CALLS);
+
+    all.subList(0, walks - 1).forEach(VisitQueues::close);
+    assertThat(send(1000)).hasSize(LongWalks.WINDOW_CALLS / 1024);
+  }
+
+  @Test
   void nothingWaitsForAVisitThatHadOnlyChecks() {
-    queues.addCheck(1, new Visit.Check(0, new SubgoalId(1, 7)), CriticalPath.START, 0);
+    queues.addCheck(1, new Visit.Check(0, new SubgoalId(1, 7)), CriticalPath.START);
     assertThat(send(0)).extracting(Sent::checks).containsExactly(1);
     assertThat(queues.isIdle()).isTrue();
 
@@ -196,7 +246,9 @@ class VisitQueuesTest implements VisitQueues.Sender {
   }
 
   private VisitQueues queues(long deadline, long narrowUntil) {
-    var pace = new VisitQueues.Pace(ORIGIN, true, narrowUntil, deadline, EngineLimits.usual(0));
+    EngineLimits limits = EngineLimits.usual(0);
+    LongWalks joint = deadline > limits.longWalkMillis() ? longWalks : null;
+    var pace = new VisitQueues.Pace(ORIGIN, true, narrowUntil, deadline, joint, limits);
     return new VisitQueues(this, subgoals, pace);
   }
 
@@ -214,7 +266,7 @@ class VisitQueuesTest implements VisitQueues.Sender {
 
   private List<Sent> send(long now) {
     sent.clear();
-    if (queues.dueAt(now) <= now) {
+    if (queues.dueAt() <= now) {
       queues.sendDue(now);
     }
     return new ArrayList<>(sent);
@@ -222,7 +274,7 @@ class VisitQueuesTest implements VisitQueues.Sender {
 
   private void reply(Sent visit, int credit, long now) {
     assertThat(queues.callsOf(visit.node, visit.id)).isSameAs(visit.calls);
-    queues.replied(visit.id, credit, now);
+    queues.replied(visit.id, credit);
     queues.heardFrom(visit.node, now);
   }
 

@@ -135,6 +135,15 @@ class SitePathsTest {
     }
   }
 
+  @Test
+  void aLongWalkAsksForNoMappingHoweverDeepItIs() {
+    paths.askForNoMappings();
+    for (int hops = 0; hops < 100; hops++) {
+      paths.beginMessage(hops, 100, 0);
+      assertThat(paths.mayBeOnChain(0, binding(hops))).isFalse();
+    }
+  }
+
   private @Nullable Row hintFor(long part) {
     return paths.mayBeOnChain(0, binding(part))
         ? paths.hintFor(header, 0, new Call(0, SOURCE, binding(part)))
