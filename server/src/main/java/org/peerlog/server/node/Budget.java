@@ -93,7 +93,8 @@ final class Budget {
         hints,
         new RecordTokens(
             Math.min(bytes(Settings.CONFIRM_MEMORY, heapBytes / 8), heapBytes / 2),
-            Set.copyOf(folder.get(Settings.CONFIRM_OPT_OUT))));
+            Set.copyOf(folder.get(Settings.CONFIRM_OPT_OUT))),
+        kept);
   }
 
   HttpLimits http() {

@@ -102,6 +102,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
     PullPolicy policy = context.pullPolicy();
     long narrowMillis =
         policy.narrowMillis(context.load(), of.directory.nodes().size(), host.millisLeft());
+    boolean hasMinutes = host.millisLeft() > context.limits().longWalkMillis();
     visits =
         new VisitQueues(
             this,
@@ -111,10 +112,10 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
                 policy.isNetworkSlow(),
                 of.startedAt + narrowMillis,
                 of.deadline,
+                hasMinutes ? policy.longWalks : null,
                 context.limits()));
     records = new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.results.rows(), this);
     // A fresh audit leaves no trace either. A night is too dear to be thrown away.
-    boolean hasMinutes = host.millisLeft() > context.limits().longWalkMillis();
     table =
         context.keptStore() instanceof KeptStore store && (hasMinutes || !of.isFresh)
             ? new KeptTable(store, of.route.originPeer(), start.shape(), hasMinutes)
@@ -193,12 +194,12 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
         }
         boolean wasMostlyHeld = 2 * made.size() < calls.size();
         int credit = word != null && wasMostlyHeld ? word.credit() : reply.credit();
-        visits.replied(reply.visit(), credit, takenAt);
+        visits.replied(reply.visit(), credit);
       } else if (reply.records().length() == 0) {
         if (kept != null) {
           kept.giveUp(sender, reply.visit(), /* hasFailed= */ false);
         }
-        visits.takeOvertaken(sender, reply.visit(), takenAt).forEach(records::callAgain);
+        visits.takeOvertaken(sender, reply.visit()).forEach(records::callAgain);
       }
     } catch (MalformedException _) {
       throw new FaultException(new FaultCause.LinkLost(sender));
@@ -240,7 +241,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public void check(Visit.Check check, int node) {
-    visits.addCheck(node, check, takenPath, takenAt);
+    visits.addCheck(node, check, takenPath);
   }
 
   @Override
@@ -373,7 +374,7 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
 
   @Override
   public void dueForTables(int node, int number, int parts) {
-    visits.addForTables(node, number, parts, takenPath, takenAt);
+    visits.addForTables(node, number, parts, takenPath);
   }
 
   @Override

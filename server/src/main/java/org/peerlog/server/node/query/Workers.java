@@ -69,7 +69,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       long cacheBytes,
       int fewNodes,
       Hints hints,
-      RecordTokens tokens) {}
+      RecordTokens tokens,
+      KeptStore kept) {}
 
   public Workers(
       int node,
