@@ -146,6 +146,15 @@ final class Consortium {
     return fact.relation().matches("link|bom") && fact.row().size() == 3;
   }
 
+  /** Goes back to the rules and facts of an earlier version, as an undoing or a restore does. */
+  void writeAsBefore(Peer peer) {
+    History history = history(peer);
+    if (history.latest() > 0) {
+      long version = 1 + dice.below(history.latest());
+      history.write(history.at(version).program(), history.facts(version));
+    }
+  }
+
   /** Draws all its facts anew, which puts back the links that a supply graph should have. */
   void mendLinks(Peer peer) {
     History history = history(peer);

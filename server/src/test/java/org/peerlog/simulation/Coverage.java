@@ -41,6 +41,16 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     return run;
   }
 
+  static Coverage ofNights(List<Audit> audits) {
+    var run = new Coverage(new TreeMap<>(), 0);
+    for (Audit audit : audits) {
+      long confirmed = audit.verdict == null ? 0 : audit.verdict.stats().confirmed();
+      run.count("nights: queries with confirmed records", confirmed > 0 ? 1 : 0);
+      run.count("nights: confirmed records", confirmed);
+    }
+    return run;
+  }
+
   static Coverage ofLies(List<Audit> audits, Liar liar) {
     var run = new Coverage(new TreeMap<>(), 0);
     if (liar.hasFalseLinks()) {
@@ -68,6 +78,10 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
       count("queries cancelled, or lost with their origin", 1);
     } else if (verdict.isComplete()) {
       count("complete", 1);
+      count("complete with confirmed records", verdict.stats().confirmed() > 0 ? 1 : 0);
+      count(
+          "complete with confirmed records, after a failover",
+          verdict.stats().confirmed() > 0 && verdict.stats().attempts() > 1 ? 1 : 0);
       count("complete with rows", audit.rows.isEmpty() ? 0 : 1);
       count("complete after a failover", verdict.stats().attempts() > 1 ? 1 : 0);
       count("complete over 30 peers or more", verdict.stats().peers() >= 30 ? 1 : 0);
@@ -77,6 +91,7 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
           verdict.missing().stream().anyMatch(each -> each.reason() == Missing.Reason.NO_MODE)
               ? 1
               : 0);
+      count("incomplete with confirmed records", verdict.stats().confirmed() > 0 ? 1 : 0);
       count("incomplete with rows", audit.rows.isEmpty() ? 0 : 1);
       verdict.missing().stream()
           .map(Missing::reason)

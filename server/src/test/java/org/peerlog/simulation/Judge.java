@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.peerlog.datalog.directory.Peer;
@@ -22,6 +24,7 @@ import org.peerlog.simulation.oracle.Dependencies;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
 import org.peerlog.simulation.oracle.PeerState;
 import org.peerlog.simulation.workload.LongChains;
+import org.peerlog.simulation.workload.SupplyChains;
 import org.peerlog.simulation.workload.Workload;
 
 /** Holds each verdict, at the moment that it is given, against the promises. */
@@ -69,9 +72,15 @@ record Judge(
         && !cut.soFar().versions().equals(verdict.versions())) {
       checkRows(audit, cut.rows(), /* areAll= */ false, statesAt(audit, cut.soFar()));
     }
+    Function<String, Collection<Workload.Fact>> facts = name -> readableFacts(audit, verdict, name);
     if ((liar == null || liar.hasOnlyForgedReplies(audit.id))
         && consortium.workload instanceof LongChains chains) {
-      checkThatOnlyPeersItCallsAreNamed(audit, verdict, chains);
+      checkThatOnlyPeersItCallsAreNamed(audit, verdict, chains.mayCall(audit.text, facts));
+    }
+    if (liar == null
+        && audit.node.kept != null
+        && consortium.workload instanceof SupplyChains chains) {
+      checkThatOnlyPeersItCallsAreNamed(audit, verdict, chains.mayCall(audit.text, facts));
     }
     audit.proofs.stream()
         .limit(PROOFS_JUDGED)
@@ -89,6 +98,22 @@ record Judge(
         && !audit.node.copies.hasEverStopped(audit.question.origin())
         && !tuning.isShortOfMemory()) {
       checkDebts(audit, verdict);
+    }
+  }
+
+  /** Of one question, asked twice with no write or fault between. */
+  void compare(Audit kept, Audit fresh) {
+    Verdict one = requireNonNull(kept.verdict);
+    Verdict other = requireNonNull(fresh.verdict);
+    fresh.require(other.stats().confirmed() == 0, "a fresh query has used a kept record");
+    // Which of several failures a query meets first is a race, with or without kept records.
+    if (!tuning.isShortOfMemory() && (one.isComplete() || other.isComplete())) {
+      kept.require(one.missing().equals(other.missing()), "a fresh one is missing", other.missing());
+      kept.require(one.versions().equals(other.versions()), "a fresh one has", other.versions());
+      kept.require(
+          kept.rowsAndImpliedOwnRows().equals(fresh.rowsAndImpliedOwnRows()),
+          "a fresh one has other rows",
+          fresh.rows);
     }
   }
 
@@ -124,8 +149,9 @@ record Judge(
         continue;
       }
       if (reasons.contains(Missing.Reason.DEADLINE)) {
+        // A confirmed record's calls are in no frame, so a plain search judges those instead.
         audit.require(
-            hasAnswered || wiretap.calls.mayHaveCalled(audit, peer.id()) || looksDown(peer, 0),
+            hasAnswered || audit.node.kept != null || wiretap.calls.mayHaveCalled(audit, peer.id()) || looksDown(peer, 0),
             "a peer that was never called is named",
             name);
         audit.require(
@@ -142,9 +168,8 @@ record Judge(
     }
   }
 
-  /** So a peer that only a stale or false hint names is never blamed, even if it is dead. */
-  private void checkThatOnlyPeersItCallsAreNamed(Audit audit, Verdict verdict, LongChains chains) {
-    Set<String> callable = chains.mayCall(audit.text, name -> readableFacts(audit, verdict, name));
+  /** So a peer that only a hint or a kept record names is never blamed, even if it is dead. */
+  private void checkThatOnlyPeersItCallsAreNamed(Audit audit, Verdict verdict, Set<String> callable) {
     Stream.concat(
             verdict.versions().keySet().stream(), verdict.missing().stream().map(Missing::peer))
         .filter(

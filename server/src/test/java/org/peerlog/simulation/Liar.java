@@ -387,6 +387,9 @@ final class Liar {
           return false;
         }
         inject(heard.known.origin, VisitLies.replyTo(visit, dice));
+        if (network.nodes.get(heard.known.origin).kept instanceof KeptDisk disk && visit.held().length > 0) {
+          inject(heard.known.origin, VisitLies.confirming(visit, disk.store(), consortium));
+        }
       }
       case VISIT -> {
         if (heard.message instanceof Visit visit && visit.calls().length > 0) {

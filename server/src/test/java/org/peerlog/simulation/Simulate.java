@@ -57,6 +57,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--walks", description = "Ask only pulled walks; goes with --liar and --outages.")
   boolean walks;
 
+  @Option(names = "--kept", description = "Have origins keep tables; goes with --liar and --outages.")
+  boolean kept;
+
   @Option(names = "--consults", description = "Have one node forge a walk's calls to certifiers.")
   boolean consults;
 
@@ -132,6 +135,9 @@ final class Simulate implements Callable<Integer> {
     if (consults) {
       return Simulation.runWithForgedConsults(seed, trace);
     }
+    if (kept) {
+      return Simulation.runWithKeptTables(seed, liar, outages, trace);
+    }
     if (walks) {
       return Simulation.runWithWalks(seed, liar, outages, trace);
     }
@@ -170,6 +176,7 @@ final class Simulate implements Callable<Integer> {
         failure,
         (paths ? " --paths" : "")
             + (probes ? " --probes" : "")
+            + (kept ? " --kept" : "")
             + (walks ? " --walks" : "")
             + (threeCopies ? " --three-copies --lost-disks=" + lostDisks : "")
             + (consults ? " --consults" : "")

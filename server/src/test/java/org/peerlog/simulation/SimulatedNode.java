@@ -16,6 +16,7 @@ import org.peerlog.datalog.engine.Engine;
 import org.peerlog.datalog.engine.EngineHost;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
 import org.peerlog.datalog.engine.evaluation.RecordTokens;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.path.PathSettings;
@@ -52,6 +53,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   /** The nodes that it takes to be of a release without visits. That may change at any time. */
   IntPredicate isOlder = _ -> false;
+
+  /** Null if it keeps no tables. */
+  @Nullable KeptDisk kept;
 
   boolean isBeingAsked;
   long crashedAt = Long.MIN_VALUE;
@@ -181,6 +185,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
       incarnation++;
       memory = new MemoryBudget(memoryBytes);
       restartHints();
+      if (kept != null) {
+        kept.restart();
+      }
       copies.forgetReaders();
       crashedAt = scheduler.now();
       engine = new Engine(context.apply(memory), this);
@@ -322,6 +329,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   long resumedAt() {
     return resumedAt;
+  }
+
+  @Override
+  public @Nullable KeptStore keptStore() {
+    return kept == null ? null : kept.store();
   }
 
   @Override

@@ -38,6 +38,7 @@ final class Simulation {
   private static final int QUERIES_REPEATED = 2;
   private static final int REPETITIONS = 3;
   private static final int QUERIES_TO_LEARN_FROM = 6;
+  private static final int NIGHTS = 4;
   private static final long TIME_TO_LEARN = 5 * SECOND;
   private static final long TIME_TO_MAP_AGAIN = 30 * SECOND;
   private static final long TIME_FOR_WALKS_TO_END = 120 * SECOND;
@@ -58,6 +59,9 @@ final class Simulation {
 
   /** Those that the nodes have learned paths from, which are asked again more often than not. */
   private final List<String> familiarQueries = new ArrayList<>();
+
+  /** Those whose records their origins have kept, which are asked again from there. */
+  private final List<Audit> regulars = new ArrayList<>();
 
   private int proofsToAsk;
   private boolean hasOutages;
@@ -207,6 +211,36 @@ final class Simulation {
     return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
   }
 
+  /**
+   * Origins keep their walks' records. The same few are asked night after night, and then amid the
+   * usual faults. Every fourth seed has paths too.
+   */
+  static Coverage runWithKeptTables(
+      long seed, boolean hasLiar, boolean hasOutages, boolean tracing) {
+    boolean hasPaths = seed % 4 == 0;
+    Simulation run =
+        hasPaths
+            ? toLearnPaths(seed, Workload::drawLongChains, tracing)
+            : new Simulation(seed, Workload::drawForKeptTables, /* proving= */ false, tracing);
+    run.network.latency += seed % 5 == 0 ? SECOND / 150 : 0;
+    for (SimulatedNode node : run.network.nodes) {
+      node.kept = new KeptDisk(run.scheduler, run.dice.split());
+      node.busyPercent = () -> seed % 7 == 0 ? 60 : 0;
+    }
+    if (hasPaths) {
+      run.learnPaths();
+      run.audits.clear();
+    }
+    Coverage nights = run.keepTables();
+    if (hasPaths) {
+      run.pathFaults.begin();
+    }
+    run.hasOutages = hasOutages;
+    Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
+    Coverage coverage = run.run().plus(nights);
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
   /** Pulled walks, in which one node forges makers' calls to their certifiers, and the replies. */
   static Coverage runWithForgedConsults(long seed, boolean tracing) {
     var run = new Simulation(seed, Workload::drawForWalks, /* proving= */ false, tracing);
@@ -325,6 +359,79 @@ final class Simulation {
     return amidFaults.plus(Coverage.ofRepeats(audits.subList(asked, audits.size())));
   }
 
+  /** Amid no faults, each answer must be the very one that a fresh query gets. */
+  private Coverage keepTables() {
+    IntStream.range(0, 3).forEach(_ -> ask());
+    awaitVerdicts();
+    regulars.addAll(audits);
+    for (int night = 0; night < NIGHTS; night++) {
+      changeOvernight();
+      for (Audit regular : regulars) {
+        if (askAgain(regular, Judge.TIME_ENOUGH) instanceof Audit kept) {
+          awaitVerdicts();
+          Audit fresh = send(kept.text, fresh(kept.question), kept.node);
+          awaitVerdicts();
+          judge.compare(kept, fresh);
+        }
+      }
+    }
+    changeOvernight();
+    Coverage coverage = Coverage.ofNights(audits);
+    audits.clear();
+    return coverage;
+  }
+
+  private void changeOvernight() {
+    scheduler.runUntil(scheduler.now() + SECOND, () -> false);
+    double share = dice.pick(0, 10, 30) / 100.0;
+    for (Peer peer : peers().stream().filter(_ -> dice.chance(share)).toList()) {
+      switch (dice.below(12)) {
+        case 0 -> consortium.restrict(peer);
+        case 1, 2 -> consortium.write(peer);
+        case 3, 4, 5 -> consortium.writeAsBefore(peer);
+        case 6, 7 -> consortium.breakLink(peer);
+        case 8 -> consortium.redirectLink(peer);
+        default -> consortium.writeFacts(peer);
+      }
+    }
+    for (Audit regular : regulars) {
+      KeptDisk disk = requireNonNull(regular.node.kept);
+      if (dice.chance(0.2)) {
+        scheduler.after(dice.below(10 * network.latency), disk::harm);
+      }
+      if (dice.chance(0.2)) {
+        disk.restart();
+        scheduler.runUntil(scheduler.now() + dice.below(SECOND), () -> false);
+      }
+    }
+  }
+
+  private static Question fresh(Question it) {
+    return new Question(
+        it.origin(), it.token(), it.isOwner(), it.query(), it.asOf(), it.epochs(), it.notBefore(),
+        it.today(), it.timeLeft(), it.waited(), it.evidence(), /* isFresh= */ true, it.readBy());
+  }
+
+  /** Now and then it is of the past, or has another date. Null if it can't be asked there now. */
+  private @Nullable Audit askAgain(Audit earlier, long timeLeft) {
+    Question first = earlier.question;
+    Peer origin = first.origin();
+    if (!takesQueries(earlier.node, origin)) {
+      return null;
+    }
+    Map<String, Long> asOf = dice.chance(0.25) ? drawVersions(acknowledged(), origin) : Map.of();
+    Query query = parse(earlier.text, origin, asOf, first.isOwner());
+    if (query == null) {
+      return null;
+    }
+    var today = dice.chance(0.8) ? first.today() : Dates.of("2027-01-0" + dice.between(1, 9));
+    var time = Duration.ofMillis(timeLeft / MILLISECOND);
+    return send(
+        earlier.text,
+        new Question(origin, first.token(), first.isOwner(), query, asOf, today, time),
+        earlier.node);
+  }
+
   /** Amid no faults, the deepest of a few queries are repeated, with time for walks in between. */
   private void learnPaths() {
     if (dice.chance(0.7)) {
@@ -366,21 +473,12 @@ final class Simulation {
 
   /**
    * The writes leave the rules and most facts alone, so that some remembered expansions stay true
-   * and others don't. Now and then the query is of the past, or has another date.
+   * and others don't.
    */
   private void repeatBetweenWrites(Audit earlier) {
-    Question first = earlier.question;
-    Peer origin = first.origin();
+    Peer origin = earlier.question.origin();
     for (int round = 0; round < REPETITIONS && takesQueries(earlier.node, origin); round++) {
-      Map<String, Long> asOf = dice.chance(0.25) ? drawVersions(acknowledged(), origin) : Map.of();
-      Query query = parse(earlier.text, origin, asOf, first.isOwner());
-      if (query != null) {
-        var today = dice.chance(0.8) ? first.today() : Dates.of("2027-01-0" + dice.between(1, 9));
-        var time = Duration.ofNanos(Judge.TIME_ENOUGH);
-        send(
-            earlier.text,
-            new Question(origin, first.token(), first.isOwner(), query, asOf, today, time),
-            earlier.node);
+      if (askAgain(earlier, Judge.TIME_ENOUGH) != null) {
         awaitVerdicts();
       }
       peers().stream().filter(_ -> dice.chance(0.5)).forEach(consortium::writeFacts);
@@ -403,6 +501,10 @@ final class Simulation {
   }
 
   private void ask() {
+    if (!regulars.isEmpty() && dice.chance(0.8)) {
+      var _ = askAgain(dice.pick(regulars), drawTimeLeft());
+      return;
+    }
     ask(familiarQueries.isEmpty() || dice.chance(0.25) ? null : dice.pick(familiarQueries));
   }
 

@@ -8,7 +8,13 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.RecordEntries;
 import org.peerlog.datalog.engine.WalkEntries;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Link;
+import org.peerlog.datalog.engine.wire.Confirmations;
+import org.peerlog.datalog.engine.wire.HeldRecords;
+import org.peerlog.datalog.engine.wire.RecordToken;
+import org.peerlog.datalog.engine.wire.Terms;
+import org.peerlog.datalog.engine.wire.WalkShape;
 import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.Message;
@@ -76,6 +82,28 @@ final class VisitLies {
     return RecordEntries.with(honest, RecordEntries.write(entries), honest.paths());
   }
 
+  /** To another node's visit: all that the origin holds is right. It may once have been given it. */
+  static VisitReply confirming(Visit visit, KeptStore origins, Consortium truth) {
+    WalkShape shape = WalkShape.decode(visit.shape());
+    long seed = origins.seedOf(Terms.decode(visit.terms()).route().originPeer(), shape);
+    var findings = new Confirmations.Builder();
+    List<Message.PeerWork> work = new ArrayList<>();
+    for (var held = new HeldRecords.Cursor(visit.held(), shape.bindingWidth()); held.hasMore(); ) {
+      for (int size = held.nextGroup(), i = 0; i < size; i++) {
+        Row binding = held.bindings()[i];
+        long key = new ByteWriter(16).putVarint(held.peer()).putRow(binding).asRow().hash(seed);
+        if (origins.find(key, 0) instanceof byte[] record) {
+          findings.addSame(RecordToken.of(binding, new Row(record, 0, record.length)));
+        } else {
+          findings.addOther();
+        }
+      }
+      long version = truth.history(requireNonNull(truth.directory.peer(held.peer()))).latest();
+      work.add(new Message.PeerWork(held.peer(), version, 1, 0, 0));
+    }
+    return reply(visit, Row.EMPTY, VisitReply.Paths.NONE, findings.build(1, work));
+  }
+
   static VisitReply withHint(VisitReply honest, List<SubgoalId> path) {
     VisitReply.Paths old = honest.paths();
     List<byte[]> hints = new ArrayList<>(old.hints());
@@ -110,6 +138,10 @@ final class VisitLies {
   }
 
   private static VisitReply reply(Visit to, Row records, VisitReply.Paths paths) {
+    return reply(to, records, paths, null);
+  }
+
+  private static VisitReply reply(Visit to, Row records, VisitReply.Paths paths, @Nullable Confirmations word) {
     return new VisitReply(
         to.query(),
         to.attempt(),
@@ -121,6 +153,6 @@ final class VisitLies {
         0,
         records,
         paths,
-        null);
+        word);
   }
 }

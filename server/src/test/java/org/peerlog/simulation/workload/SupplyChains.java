@@ -1,8 +1,14 @@
 package org.peerlog.simulation.workload;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.peerlog.datalog.value.Value;
 
@@ -10,7 +16,7 @@ import org.peerlog.datalog.value.Value;
  * Audits of a supply graph over up to 400 peers. All peers mean the same by each relation, and each
  * has its own way of writing it.
  */
-final class SupplyChains implements Workload {
+public final class SupplyChains implements Workload {
   /** With more parts than this, nothing is written or asked that costs their number cubed. */
   private static final int SMALL = 24;
 
@@ -144,6 +150,8 @@ final class SupplyChains implements Workload {
           "$seeds all(P, S) :- seed(P, S). all(X, M) :- seed(P, S), source@S(P, X, M). ?- all(X,"
               + " M), status@M(X, T).");
 
+  private static final Pattern ROOT = Pattern.compile("(?:source@\\w+|seed)\\((\\d+)");
+
   private final boolean onlyWalks;
   private final Dice dice;
   private final List<String> peers;
@@ -151,6 +159,7 @@ final class SupplyChains implements Workload {
   private final SupplyGraph graph;
   private final List<String> steps = new ArrayList<>();
   private final double badShare;
+  private boolean isDated;
 
   SupplyChains(Dice dice, List<String> peers, Flaws flaws, boolean onlyWalks) {
     this.onlyWalks = onlyWalks;
@@ -169,6 +178,37 @@ final class SupplyChains implements Workload {
     if (onlyWalks) {
       steps.addAll(Collections.nCopies(steps.size(), FORWARDING_STEPS.getFirst()));
     }
+  }
+
+  SupplyChains forKeptTables() {
+    isDated = true;
+    steps.addAll(Collections.nCopies(4 * steps.size(), FORWARDING_STEPS.getFirst()));
+    return this;
+  }
+
+  /**
+   * The peers that one of the {@link #WALKS} may call, by a plain search.
+   *
+   * @param facts of each peer, in any version that the query may read
+   */
+  public Set<String> mayCall(String walk, Function<String, Collection<Fact>> facts) {
+    Set<List<Value>> reached = new HashSet<>();
+    Set<String> called = new HashSet<>();
+    var open = new ArrayDeque<List<Value>>();
+    ROOT.matcher(walk)
+        .results()
+        .map(root -> Integer.parseInt(root.group(1)))
+        .forEach(part -> open.add(List.of(Value.of(part), Value.of(maker(part)))));
+    while (open.poll() instanceof List<Value> part) {
+      String maker = part.getLast().toString();
+      if (reached.add(part) && peers.contains(maker)) {
+        called.add(maker);
+        facts.apply(maker).stream()
+            .filter(it -> it.relation().equals("bom") && it.row().getFirst().equals(part.getFirst()))
+            .forEach(line -> open.add(line.row().subList(1, 3)));
+      }
+    }
+    return called;
   }
 
   private boolean isLongRing() {
@@ -196,6 +236,9 @@ final class SupplyChains implements Workload {
     ALTERNATIVES.forEach(choices -> text.append('\n').append(dice.pick(choices)));
     if (flaws.hazards() && dice.chance(0.2)) {
       text.append("\nbad(P) :- part(P), 9 / (P - 2) > 9.");
+    }
+    if (isDated && dice.chance(0.3)) {
+      text.append("\nstatus(P, late) :- part(P), today > 2027-01-04.");
     }
     return text.toString();
   }

@@ -37,10 +37,19 @@ public interface Workload {
     return new SupplyChains(dice, names((int) dice.magnitude(3, 60)), flaws, /* onlyWalks= */ true);
   }
 
+  /** As for walks, but most subgoals have whole records, and some of those depend on the day. */
+  static Workload drawForKeptTables(Dice dice) {
+    return ((SupplyChains) drawForWalks(dice)).forKeptTables();
+  }
+
   /** Mostly long chains, and otherwise any other workload. */
   static Workload drawForPaths(Dice dice) {
     var flaws = new Flaws(dice.chance(0.12), dice.chance(0.15), /* paradoxes= */ false);
     return dice.chance(0.75) ? new LongChains(dice, flaws) : draw(dice);
+  }
+
+  static Workload drawLongChains(Dice dice) {
+    return new LongChains(dice, new Flaws(dice.chance(0.1), dice.chance(0.1), false));
   }
 
   private static List<String> names(int count) {

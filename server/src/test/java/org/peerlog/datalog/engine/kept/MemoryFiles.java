@@ -4,26 +4,27 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
+import java.util.function.IntUnaryOperator;
 
 /** A disk that outlasts its store, and that a test can fill and damage. */
 public final class MemoryFiles implements KeptFiles {
   public final SortedMap<String, byte[]> files = new TreeMap<>();
   public boolean isFull;
+  public Runnable onWake = () -> {};
 
   /** Flips a bit of one file, cuts it short, loses it, or gives it another's bytes. */
-  public void damage(RandomGenerator dice) {
+  public void damage(IntUnaryOperator below) {
     List<String> names = list();
     if (names.isEmpty()) {
       return;
     }
-    String name = names.get(dice.nextInt(names.size()));
+    String name = names.get(below.applyAsInt(names.size()));
     byte[] bytes = files.get(name);
-    switch (bytes.length == 0 ? 1 : dice.nextInt(8)) {
-      case 0 -> files.put(name, Arrays.copyOf(bytes, dice.nextInt(bytes.length)));
+    switch (bytes.length == 0 ? 1 : below.applyAsInt(8)) {
+      case 0 -> files.put(name, Arrays.copyOf(bytes, below.applyAsInt(bytes.length)));
       case 1 -> files.remove(name);
-      case 2 -> files.put(name, files.get(names.get(dice.nextInt(names.size()))).clone());
-      default -> bytes[dice.nextInt(bytes.length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
+      case 2 -> files.put(name, files.get(names.get(below.applyAsInt(names.size()))).clone());
+      default -> bytes[below.applyAsInt(bytes.length)] ^= (byte) (1 << below.applyAsInt(Byte.SIZE));
     }
   }
 
@@ -62,5 +63,7 @@ public final class MemoryFiles implements KeptFiles {
   }
 
   @Override
-  public void wake() {}
+  public void wake() {
+    onWake.run();
+  }
 }
