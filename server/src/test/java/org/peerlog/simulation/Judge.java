@@ -108,7 +108,8 @@ record Judge(
     fresh.require(other.stats().confirmed() == 0, "a fresh query has used a kept record");
     // Which of several failures a query meets first is a race, with or without kept records.
     if (!tuning.isShortOfMemory() && (one.isComplete() || other.isComplete())) {
-      kept.require(one.missing().equals(other.missing()), "a fresh one is missing", other.missing());
+      kept.require(
+          one.missing().equals(other.missing()), "a fresh one is missing", other.missing());
       kept.require(one.versions().equals(other.versions()), "a fresh one has", other.versions());
       kept.require(
           kept.rowsAndImpliedOwnRows().equals(fresh.rowsAndImpliedOwnRows()),
@@ -151,7 +152,10 @@ record Judge(
       if (reasons.contains(Missing.Reason.DEADLINE)) {
         // A confirmed record's calls are in no frame, so a plain search judges those instead.
         audit.require(
-            hasAnswered || audit.node.kept != null || wiretap.calls.mayHaveCalled(audit, peer.id()) || looksDown(peer, 0),
+            hasAnswered
+                || audit.node.kept != null
+                || wiretap.calls.mayHaveCalled(audit, peer.id())
+                || looksDown(peer, 0),
             "a peer that was never called is named",
             name);
         audit.require(
@@ -169,7 +173,8 @@ record Judge(
   }
 
   /** So a peer that only a hint or a kept record names is never blamed, even if it is dead. */
-  private void checkThatOnlyPeersItCallsAreNamed(Audit audit, Verdict verdict, Set<String> callable) {
+  private void checkThatOnlyPeersItCallsAreNamed(
+      Audit audit, Verdict verdict, Set<String> callable) {
     Stream.concat(
             verdict.versions().keySet().stream(), verdict.missing().stream().map(Missing::peer))
         .filter(

@@ -387,7 +387,8 @@ final class Liar {
           return false;
         }
         inject(heard.known.origin, VisitLies.replyTo(visit, dice));
-        if (network.nodes.get(heard.known.origin).kept instanceof KeptDisk disk && visit.held().length > 0) {
+        if (network.nodes.get(heard.known.origin).kept instanceof KeptDisk disk
+            && visit.held().length > 0) {
           inject(heard.known.origin, VisitLies.confirming(visit, disk.store(), consortium));
         }
       }

@@ -57,7 +57,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--walks", description = "Ask only pulled walks; goes with --liar and --outages.")
   boolean walks;
 
-  @Option(names = "--kept", description = "Have origins keep tables; goes with --liar and --outages.")
+  @Option(
+      names = "--kept",
+      description = "Have origins keep tables; goes with --liar and --outages.")
   boolean kept;
 
   @Option(names = "--consults", description = "Have one node forge a walk's calls to certifiers.")

@@ -408,8 +408,19 @@ final class Simulation {
 
   private static Question fresh(Question it) {
     return new Question(
-        it.origin(), it.token(), it.isOwner(), it.query(), it.asOf(), it.epochs(), it.notBefore(),
-        it.today(), it.timeLeft(), it.waited(), it.evidence(), /* isFresh= */ true, it.readBy());
+        it.origin(),
+        it.token(),
+        it.isOwner(),
+        it.query(),
+        it.asOf(),
+        it.epochs(),
+        it.notBefore(),
+        it.today(),
+        it.timeLeft(),
+        it.waited(),
+        it.evidence(),
+        /* isFresh= */ true,
+        it.readBy());
   }
 
   /** Now and then it is of the past, or has another date. Null if it can't be asked there now. */

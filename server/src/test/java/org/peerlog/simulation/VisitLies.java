@@ -10,19 +10,19 @@ import org.peerlog.datalog.engine.RecordEntries;
 import org.peerlog.datalog.engine.WalkEntries;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Link;
-import org.peerlog.datalog.engine.wire.Confirmations;
-import org.peerlog.datalog.engine.wire.HeldRecords;
-import org.peerlog.datalog.engine.wire.RecordToken;
-import org.peerlog.datalog.engine.wire.Terms;
-import org.peerlog.datalog.engine.wire.WalkShape;
 import org.peerlog.datalog.engine.path.PathForgeries;
+import org.peerlog.datalog.engine.wire.Confirmations;
 import org.peerlog.datalog.engine.wire.CriticalPath;
+import org.peerlog.datalog.engine.wire.HeldRecords;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.RecordToken;
 import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkEntry;
+import org.peerlog.datalog.engine.wire.WalkShape;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
@@ -82,7 +82,9 @@ final class VisitLies {
     return RecordEntries.with(honest, RecordEntries.write(entries), honest.paths());
   }
 
-  /** To another node's visit: all that the origin holds is right. It may once have been given it. */
+  /**
+   * To another node's visit: all that the origin holds is right. It may once have been given it.
+   */
   static VisitReply confirming(Visit visit, KeptStore origins, Consortium truth) {
     WalkShape shape = WalkShape.decode(visit.shape());
     long seed = origins.seedOf(Terms.decode(visit.terms()).route().originPeer(), shape);
@@ -141,7 +143,8 @@ final class VisitLies {
     return reply(to, records, paths, null);
   }
 
-  private static VisitReply reply(Visit to, Row records, VisitReply.Paths paths, @Nullable Confirmations word) {
+  private static VisitReply reply(
+      Visit to, Row records, VisitReply.Paths paths, @Nullable Confirmations word) {
     return new VisitReply(
         to.query(),
         to.attempt(),

@@ -188,7 +188,8 @@ final class KeptFolder implements KeptFiles, AutoCloseable {
   private void warn(IOException why) {
     if (!hasWarned) {
       hasWarned = true;
-      LOG.warn("Tables can't be kept in {}, so queries will fetch more: {}", folder, why.toString());
+      LOG.warn(
+          "Tables can't be kept in {}, so queries will fetch more: {}", folder, why.toString());
     }
   }
 }

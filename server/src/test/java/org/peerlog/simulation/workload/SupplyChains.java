@@ -204,7 +204,8 @@ public final class SupplyChains implements Workload {
       if (reached.add(part) && peers.contains(maker)) {
         called.add(maker);
         facts.apply(maker).stream()
-            .filter(it -> it.relation().equals("bom") && it.row().getFirst().equals(part.getFirst()))
+            .filter(
+                it -> it.relation().equals("bom") && it.row().getFirst().equals(part.getFirst()))
             .forEach(line -> open.add(line.row().subList(1, 3)));
       }
     }

@@ -29,9 +29,9 @@ import org.peerlog.datalog.value.Row;
  * disk, and one other thread writes it, by {@link #maintain}. See
  * journal/kept-tables-at-the-origin.md.
  *
- * <p>Invariant: <b>nothing rests on what it returns.</b> A query works out the token from those very
- * bytes, and uses them only if their maker has the same. So it needs no sync and no checksum, and
- * loss, damage or a collision of keys costs only time.
+ * <p>Invariant: <b>nothing rests on what it returns.</b> A query works out the token from those
+ * very bytes, and uses them only if their maker has the same. So it needs no sync and no checksum,
+ * and loss, damage or a collision of keys costs only time.
  */
 public final class KeptStore {
   private static final int SEGMENTS_IN_BUDGET = 128;
@@ -140,8 +140,7 @@ public final class KeptStore {
    */
   public void keep(int asker, boolean isNight, long key, int maker, Row record) {
     if (record.length() > KeptEntry.MOST_RECORD_BYTES
-        || (find(key, 0) instanceof byte[] old
-            && record.equals(new Row(old, 0, old.length)))) {
+        || (find(key, 0) instanceof byte[] old && record.equals(new Row(old, 0, old.length)))) {
       return;
     }
     index.put(key, append(new Segment.Owner(asker, isNight), key, maker, record));

@@ -447,7 +447,8 @@ final class Attempt implements AttemptWalk.Host {
   private void startWalk(WalkStart start, boolean isFresh) {
     var setting =
         new AttemptWalk.Setting(
-            query, id, terms, route, directory, startedAt, deadline, isFresh, memory, results, nodes);
+            query, id, terms, route, directory, startedAt, deadline, isFresh, memory, results,
+            nodes);
     walk = new AttemptWalk(context, this, setting, start, requireNonNull(subgoals));
     if (!hasAbandonedWalk()) {
       walk.visitUntaken();

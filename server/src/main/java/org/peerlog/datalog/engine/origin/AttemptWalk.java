@@ -25,13 +25,14 @@ import org.peerlog.datalog.value.Row;
 
 /**
  * Joins the parts of an attempt's walk: replies and reports go to the {@link PulledWalk}, the
- * {@link KeptWalk} and the {@link WalkPaths}, what those find due goes to the {@link VisitQueues}, and what leaves them
- * becomes frames.
+ * {@link KeptWalk} and the {@link WalkPaths}, what those find due goes to the {@link VisitQueues},
+ * and what leaves them becomes frames.
  *
  * <p>Invariant: the walk is over when no visit is out, no call is due, and the ledger is settled. A
  * visit is outside the ledger, since its reply leaves nothing in its node's hands.
  */
-final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, WalkPaths.Listener, KeptWalk.Host {
+final class AttemptWalk
+    implements PulledWalk.Listener, VisitQueues.Sender, WalkPaths.Listener, KeptWalk.Host {
   final PulledWalk records;
   final VisitQueues visits;
 
@@ -114,7 +115,8 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
                 of.deadline,
                 hasMinutes ? policy.longWalks : null,
                 context.limits()));
-    records = new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.results.rows(), this);
+    records =
+        new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.results.rows(), this);
     // A fresh audit leaves no trace either. A night is too dear to be thrown away.
     table =
         context.keptStore() instanceof KeptStore store && (hasMinutes || !of.isFresh)
@@ -154,7 +156,8 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   }
 
   /**
-   * Returns false if it leads to a confirmed record of a peer of which the query has another version.
+   * Returns false if it leads to a confirmed record of a peer of which the query has another
+   * version.
    *
    * @throws FaultException if it is garbled
    */
@@ -171,7 +174,8 @@ final class AttemptWalk implements PulledWalk.Listener, VisitQueues.Sender, Walk
   }
 
   /**
-   * Returns false if a path or a confirmed record has led through a peer of which the query has another version.
+   * Returns false if a path or a confirmed record has led through a peer of which the query has
+   * another version.
    *
    * @param calls of the reply's visit; null if it had only checks and unneeded guesses
    * @param trustsChecks false if the sender may have answered them at too late a version

@@ -23,12 +23,12 @@ import org.peerlog.datalog.value.Row;
 
 /**
  * Has one attempt's kept records confirmed, in place of calls. A record of a subgoal that is due
- * goes with the visit that would have called it. A {@linkplain Guesses guess} goes with any, and its
- * visit is awaited only from when the walk needs it. See journal/kept-tables-at-the-origin.md.
+ * goes with the visit that would have called it. A {@linkplain Guesses guess} goes with any, and
+ * its visit is awaited only from when the walk needs it. See journal/kept-tables-at-the-origin.md.
  *
- * <p>Invariant: a kept record enters the walk only if the node that the route gives for its peer has
- * confirmed it in this attempt, and the walk has come to its subgoal by itself. Only then does that
- * peer's version become the query's.
+ * <p>Invariant: a kept record enters the walk only if the node that the route gives for its peer
+ * has confirmed it in this attempt, and the walk has come to its subgoal by itself. Only then does
+ * that peer's version become the query's.
  */
 final class KeptWalk implements Guesses.Host {
   /** With more subgoals in hand, every visit is full without guesses, which cost twice as much. */

@@ -405,8 +405,8 @@ final class PulledWalk {
   }
 
   /**
-   * The one place where a record enters the table. Its own node must have given or confirmed it in this attempt,
-   * and all its calls must be wanted already.
+   * The one place where a record enters the table. Its own node must have given or confirmed it in
+   * this attempt, and all its calls must be wanted already.
    *
    * @param parts those that the record has
    * @param firstCall until {@code endOfCalls}, the {@link #places} of its calls, if they are known

@@ -413,7 +413,8 @@ final class VisitQueues {
         isAwaited |= visit(lane, take(lane, lane.due, lane.credit), checks);
         checks = List.of();
       }
-      isAwaited |= (!checks.isEmpty() || !isAwaited) && visit(lane, new SentCalls(subgoals, 0), checks);
+      isAwaited |=
+          (!checks.isEmpty() || !isAwaited) && visit(lane, new SentCalls(subgoals, 0), checks);
     }
     var _ = callTables(lane, lane.forTables, now);
     return isAwaited;
