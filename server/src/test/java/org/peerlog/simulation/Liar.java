@@ -386,11 +386,11 @@ final class Liar {
         if (!(heard.message instanceof Visit visit)) {
           return false;
         }
-        inject(heard.known.origin, VisitLies.replyTo(visit, dice));
-        if (network.nodes.get(heard.known.origin).kept instanceof KeptDisk disk
-            && visit.held().length > 0) {
-          inject(heard.known.origin, VisitLies.confirming(visit, disk.store(), consortium));
-        }
+        inject(
+            heard.known.origin,
+            network.nodes.get(heard.known.origin).kept instanceof KeptDisk disk && visit.held().length > 0
+                ? VisitLies.confirming(visit, disk.store(), consortium)
+                : VisitLies.replyTo(visit, dice));
       }
       case VISIT -> {
         if (heard.message instanceof Visit visit && visit.calls().length > 0) {

@@ -184,6 +184,22 @@ class SimulationTest {
     assertThat(coverage.counts().get("frames with a walk's calls for tables")).isGreaterThan(1000);
   }
 
+  /** A third of the seeds have a liar, and a third take whole peers away. */
+  @Test
+  @Tag("long")
+  void noKeptRecordChangesAnAnswerOrNamesAPeerThatIsNotNeeded() {
+    Coverage coverage =
+        LongStream.range(0, 240)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithKeptTables(seed, seed % 3 == 0, seed % 3 == 1, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("nights: queries with confirmed records")).isGreaterThan(400);
+    assertThat(coverage.counts().get("complete with confirmed records, after a failover"))
+        .isGreaterThan(10);
+    assertThat(coverage.counts().get("incomplete with confirmed records")).isGreaterThan(20);
+  }
+
   @Test
   void noOtherNodeCanSpeakForAMakerOrItsCertifier() {
     Coverage coverage =

@@ -59,6 +59,10 @@
  *       after the deadline.
  * </ul>
  *
+ * <p>With {@code --kept}, origins keep tables on disks that are small, full or damaged. A few walks
+ * are asked again after each night's changes, and each must get just what a fresh query gets. In the
+ * usual run that follows, no verdict names a peer that a plain search does not reach.
+ *
  * <p>With {@code --paths}, a chain of one to six hops counts as long. A run begins with no faults,
  * while its deepest queries are repeated and the nodes map them. {@code PathFaults} then makes the
  * hints stale, false or hostile, and the usual run follows. A check or its reply may still be on

@@ -35,6 +35,7 @@ import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.api.Wait;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.path.PathSettings;
@@ -108,6 +109,7 @@ final class Peers {
   private boolean keepsOriginsRules;
   private final Map<Long, Program> originsEarlierPrograms = new HashMap<>();
   private final Map<Integer, Hints> hints = new HashMap<>();
+  private @Nullable KeptStore kept;
   private boolean originLacksNewcomer;
   private final Map<Integer, Integer> busyPercents = new HashMap<>();
 
@@ -310,9 +312,9 @@ final class Peers {
   /** Every node starts again with these settings, and with the links that it has learnt so far. */
   Peers withPaths(PathSettings settings) {
     for (int node = 0; node < engines.size(); node++) {
-      var kept = PathForgeries.hints(settings, node, () -> nowMillis);
-      hints(node).links().forEach(kept::keep);
-      hints.put(node, kept);
+      var fresh = PathForgeries.hints(settings, node, () -> nowMillis);
+      hints(node).links().forEach(fresh::keep);
+      hints.put(node, fresh);
       engines.set(node, newEngine(node));
     }
     return this;
@@ -320,6 +322,12 @@ final class Peers {
 
   Hints hints(int node) {
     return requireNonNull(hints.get(node));
+  }
+
+  /** The origin keeps its walks' records there. */
+  Peers keeping(KeptStore store) {
+    kept = store;
+    return this;
   }
 
   /** All a walk's calls then go to tables, and its entries come in reports. */
@@ -796,6 +804,11 @@ final class Peers {
     @Override
     public boolean isLagging(int other) {
       return isLagging.test(other);
+    }
+
+    @Override
+    public @Nullable KeptStore keptStore() {
+      return kept;
     }
 
     @Override

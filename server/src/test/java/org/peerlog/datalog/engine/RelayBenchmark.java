@@ -20,7 +20,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.EngineLimits;
@@ -73,7 +76,7 @@ import org.peerlog.supply.sweep.SweepGuard;
  * turn, and for ending a sleep, and {@code -Dread} for each read of facts and each row. {@code
  * -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no
  * member ask one. {@code -Dslow=7,8} makes those nodes four times as slow, and {@code
- * -Dbacklog=false} has none tell of its backlog. A seventh number in a run is the stream of its
+ * -Dbacklog=false} has none tell of its backlog. {@code -Dkept=true} has origins keep tables. A seventh number in a run is the stream of its
  * audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
@@ -106,6 +109,8 @@ public final class RelayBenchmark implements Snapshots {
   private static final double SLOWNESS = 8;
   private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
   private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
+
+  private static final boolean KEEPS_TABLES = Boolean.getBoolean("kept");
 
   /** The last frames of an audit may wait so long for company. */
   private static final long TRAILING_MICROS = 60_000_000;
@@ -253,7 +258,7 @@ public final class RelayBenchmark implements Snapshots {
     framesByKind.replaceAll((_, all) -> Math.round((double) all / count));
     waits.sort(null);
     long lasted = due - began;
-    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit %s, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
+    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit %s, in %d packets and %d kB, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
         .formatted(
             waits.stream().mapToLong(wait -> wait).average().orElseThrow(),
             waits.get(count / 2),
@@ -264,6 +269,7 @@ public final class RelayBenchmark implements Snapshots {
             frames / count,
             framesByKind,
             packets / 2 / count,
+            bytes / 1000 / count,
             100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
             machines.stream()
                 .sorted(Comparator.comparingLong(each -> -each.busyMicros))
@@ -358,6 +364,9 @@ public final class RelayBenchmark implements Snapshots {
     private final IntSet writtenTo = new IntOpenHashSet();
     private final IntSet readFrom = new IntOpenHashSet();
 
+    private final KeptStore kept =
+        new KeptStore(new KeptStore.Settings(1L << 30, 1L << 29, 1, Map.of()), new MemoryFiles());
+
     private Engine engine;
     private Hints hints;
     private int cores = 1;
@@ -398,6 +407,11 @@ public final class RelayBenchmark implements Snapshots {
               hints);
       engine = new Engine(context, this);
       planTurn();
+    }
+
+    @Override
+    public @Nullable KeptStore keptStore() {
+      return KEEPS_TABLES ? kept : null;
     }
 
     void submit(Runnable event) {

@@ -31,6 +31,9 @@ final class Guesses {
   private final Host host;
   private final Long2ObjectMap<KeptRecord> byKey = new Long2ObjectOpenHashMap<>(0);
 
+  /** Some of those, by their subgoals' numbers. */
+  private final Int2ObjectMap<KeptRecord> due = new Int2ObjectOpenHashMap<>(0);
+
   /** By node. Some may no longer be {@link State#GUESSED}. */
   private final Int2ObjectMap<Queue<KeptRecord>> unsent = new Int2ObjectOpenHashMap<>(0);
 
@@ -58,8 +61,9 @@ final class Guesses {
     return bytes;
   }
 
-  @Nullable KeptRecord get(long key, int peer, Row binding) {
-    return byKey.get(key) instanceof KeptRecord guess && guess.isOf(peer, binding) ? guess : null;
+  /** For that subgoal, which has that key. */
+  @Nullable KeptRecord get(int number, long key) {
+    return byKey.get(key) instanceof KeptRecord guess && guess.isOf(subgoals.peerOf(number), subgoals.binding(number)) ? guess : null;
   }
 
   void remove(KeptRecord guess) {
@@ -75,12 +79,26 @@ final class Guesses {
         .forEach(this::remove);
   }
 
+  /** Its subgoal is due, so it is to leave in place of that call. */
+  void makeDue(KeptRecord guess, int number) {
+    guess.state = State.DUE;
+    due.put(number, guess);
+  }
+
+  @Nullable KeptRecord takeDue(int number) {
+    KeptRecord guess = due.remove(number);
+    if (guess != null) {
+      remove(guess);
+    }
+    return guess;
+  }
+
   /** Follows the kept records from a subgoal that is due, as far as there is room. */
-  void lookAheadFrom(long key, int peer, Row binding) {
-    if (!(add(key, peer, binding) instanceof KeptRecord first)) {
+  void lookAheadFrom(int number, long key) {
+    if (!(add(key, subgoals.peerOf(number), subgoals.binding(number)) instanceof KeptRecord first)) {
       return;
     }
-    first.state = State.DUE;
+    makeDue(first, number);
     try {
       for (List<KeptRecord> level = List.of(first); !level.isEmpty(); ) {
         level = addCallsOf(level);

@@ -19,7 +19,6 @@ import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.MalformedException;
-import org.peerlog.datalog.value.Row;
 
 /**
  * Has one attempt's kept records confirmed, in place of calls. A record of a subgoal that is due
@@ -112,20 +111,19 @@ final class KeptWalk implements Guesses.Host {
       return false;
     }
     long key = table.keyOf(subgoals.subgoal(number));
-    int peer = subgoals.peerOf(number);
-    if (!(guesses.get(key, peer, subgoals.binding(number)) instanceof KeptRecord guess)) {
+    if (!(guesses.get(number, key) instanceof KeptRecord guess)) {
       if (subgoals.untakenCount() > WIDE_WALK) {
         return false;
       }
       if (!table.mayHave(key) || !host.takesVisits(node)) {
         subgoals.mustCall(number);
       } else {
-        guesses.lookAheadFrom(key, peer, subgoals.binding(number));
+        guesses.lookAheadFrom(number, key);
       }
       return false;
     }
     if (guess.state == State.GUESSED || guess.state == State.DUE) {
-      guess.state = State.DUE;
+      guesses.makeDue(guess, number);
       return false;
     }
     guesses.remove(guess);
@@ -289,14 +287,11 @@ final class KeptWalk implements Guesses.Host {
     if (subgoals.mustBeCalled(number)) {
       return null;
     }
-    long key = table.keyOf(subgoals.subgoal(number));
-    int peer = subgoals.peerOf(number);
-    Row binding = subgoals.binding(number);
-    if (guesses.get(key, peer, binding) instanceof KeptRecord guess && guess.state == State.DUE) {
-      guesses.remove(guess);
+    if (guesses.takeDue(number) instanceof KeptRecord guess) {
       return guess;
     }
-    return hasRoom() ? table.find(key, peer, binding) : null;
+    long key = table.keyOf(subgoals.subgoal(number));
+    return hasRoom() ? table.find(key, subgoals.peerOf(number), subgoals.binding(number)) : null;
   }
 
   private void add(KeptRecord record, HeldVisit visit, int id) {

@@ -1,0 +1,207 @@
+package org.peerlog.datalog.engine;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.MemoryFiles;
+import org.peerlog.datalog.engine.wire.Confirmations;
+import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
+
+/** The origin's half of kept tables, on a chain from a to e whose audit has been asked once. */
+class KeptWalkTest {
+  private static final String RULES =
+      """
+      bom(none, none, none).
+      source(P, C, S) :- bom(P, C, S).
+      source(P, X, M) :- bom(P, C, S), source@S(C, X, M).
+      """;
+  private static final String OPEN = RULES + ".export source, status.";
+  private static final String AUDIT = "?- source(top, P, M), status@M(P, S).";
+  private static final List<String> ROWS =
+      List.of("wing b good", "rib c good", "spar d dubious", "skin e good");
+  private static final int D = 3;
+
+  private final MemoryFiles files = new MemoryFiles();
+  private final KeptStore store =
+      new KeptStore(new KeptStore.Settings(1 << 20, 1 << 20, 1, Map.of()), files);
+  private final List<Visit> visits = new ArrayList<>();
+  private final Peers peers =
+      new Peers(
+              rulesOf("top", "good", "wing, b"),
+              rulesOf("wing", "good", "rib, c"),
+              rulesOf("rib", "good", "spar, d"),
+              rulesOf("spar", "dubious", "skin, e"),
+              rulesOf("skin", "good", ""))
+          .keeping(store);
+
+  @BeforeEach
+  void askOnce() {
+    Peers.Answer first = peers.asAuditor(AUDIT);
+    assertThat(first.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(first.verdict().stats().hops()).isEqualTo(5);
+    peers.tamper(this::note);
+  }
+
+  @Test
+  void aRepeatedAuditIsConfirmedInOneRoundTrip() {
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.verdict().versions()).containsOnlyKeys("a", "b", "c", "d", "e");
+    assertThat(answer.verdict().stats().confirmed()).isEqualTo(4);
+    assertThat(answer.verdict().stats().hops()).isEqualTo(2);
+    assertThat(visits).hasSize(4).allMatch(visit -> visit.calls().length == 0);
+  }
+
+  @Test
+  void aChangedRecordIsFetchedAndThenKeptInItsTurn() {
+    change('c', rulesOf("rib", "bad", "spar, d"));
+
+    for (int confirmed : new int[] {3, 4}) {
+      Peers.Answer answer = peers.asAuditor(AUDIT);
+      assertThat(answer.rows()).contains("rib c bad").doesNotContain("rib c good").hasSize(4);
+      assertThat(answer.verdict().stats().confirmed()).isEqualTo(confirmed);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFormerSupplierIsNeitherAwaitedNorNamed(boolean isSilent) {
+    change('c', rulesOf("rib", "good", ""));
+    peers.hold((_, to) -> isSilent && to / 2 == D);
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrder("wing b good", "rib c good");
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsOnlyKeys("a", "b", "c");
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(1);
+    assertThat(answer.verdict().stats().elapsedMillis()).isLessThan(100);
+  }
+
+  @Test
+  void aSilentSupplierIsNamedAndNothingBehindItCounts() {
+    peers.hold((_, to) -> to / 2 == D);
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrder("wing b good", "rib c good");
+    assertThat(answer.missing()).containsExactly("d deadline");
+    assertThat(answer.verdict().versions()).containsOnlyKeys("a", "b", "c");
+  }
+
+  @Test
+  void aGuessWhoseReplyIsLostIsAskedAgain() {
+    peers.hold((from, _) -> from / 2 == D);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    peers.pass(50);
+    peers.loseWhatIsHeld();
+
+    assertThat(peers.finish(answer).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsLostBeforeItIsNeededCostsNoAttempt() {
+    peers.hold((from, to) -> from / 2 == 1 || to / 2 == D);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    peers.pass(20);
+    peers.restart(2 * D);
+    peers.release(0);
+    peers.loseWhatIsHeld();
+
+    assertThat(peers.finish(answer).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(1);
+    assertThat(answer.verdict().stats().elapsedMillis()).isLessThan(250);
+  }
+
+  @Test
+  void aDamagedRecordIsNeverUsed() {
+    store.maintain();
+    files.files.replaceAll(
+        (_, bytes) ->
+            new String(bytes, ISO_8859_1).replace("dubious", "perfect").getBytes(ISO_8859_1));
+    assertThat(onDisk()).contains("perfect");
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS);
+    assertThat(answer.verdict().stats().confirmed()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".export source.", ".export status."})
+  void aWithdrawnExportIsDeniedAndErasesWhatWasKept(String exports) {
+    assertThat(onDisk()).contains("dubious");
+    change('d', RULES + exports + "status(spar, dubious). bom(spar, skin, e).");
+
+    assertThat(peers.asAuditor(AUDIT).missing()).containsExactly("d denied");
+    assertThat(onDisk()).doesNotContain("dubious").contains("good");
+  }
+
+  @Test
+  void aDenialOfAnotherRelationErasesNothing() {
+    change('d', rulesOf("spar", "dubious", "skin, e") + "secret(spar, x).");
+
+    assertThat(peers.asAuditor("?- source(top, P, M), secret@M(P, S).").missing())
+        .contains("d denied");
+    assertThat(peers.asAuditor(AUDIT).verdict().stats().confirmed()).isEqualTo(4);
+  }
+
+  @Test
+  void aConfirmationWithoutItsPeersVersionIsNotBelieved() {
+    editConfirmationsOfD(
+        it -> new Confirmations(it.credit(), it.examined(), it.same(), it.digest(), List.of()));
+
+    Peers.Answer answer = peers.asAuditor(AUDIT);
+
+    assertThat(answer.missing()).isNotEmpty();
+    assertThat(answer.rows()).doesNotContain("spar d dubious");
+  }
+
+  private void editConfirmationsOfD(UnaryOperator<Confirmations> edit) {
+    peers.tamper(
+        message ->
+            message instanceof VisitReply it
+                    && it.confirmations() instanceof Confirmations word
+                    && word.work().stream().anyMatch(work -> work.peer() == D)
+                ? new VisitReply(it.query(), it.attempt(), it.visit(), it.criticalPath(), it.credit(),
+                    it.peers(), it.failures(), it.messages(), it.records(), it.paths(), edit.apply(word))
+                : message);
+  }
+
+  private void change(char peer, String rules) {
+    peers.write();
+    peers.changeStory(peer, rules);
+  }
+
+  private Message note(Message message) {
+    if (message instanceof Visit visit) {
+      visits.add(visit);
+    }
+    return message;
+  }
+
+  private String onDisk() {
+    store.maintain();
+    return files.files.values().stream().map(it -> new String(it, ISO_8859_1)).collect(joining());
+  }
+
+  private static String rulesOf(String part, String status, String line) {
+    return OPEN
+        + "status(%s, %s).".formatted(part, status)
+        + (line.isEmpty() ? "" : "bom(%s, %s).".formatted(part, line));
+  }
+}
