@@ -388,7 +388,8 @@ final class Liar {
         }
         inject(
             heard.known.origin,
-            network.nodes.get(heard.known.origin).kept instanceof KeptDisk disk && visit.held().length > 0
+            network.nodes.get(heard.known.origin).kept instanceof KeptDisk disk
+                    && visit.held().length > 0
                 ? VisitLies.confirming(visit, disk.store(), consortium)
                 : VisitLies.replyTo(visit, dice));
       }

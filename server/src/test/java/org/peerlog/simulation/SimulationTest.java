@@ -191,7 +191,8 @@ class SimulationTest {
     Coverage coverage =
         LongStream.range(0, 240)
             .parallel()
-            .mapToObj(seed -> Simulation.runWithKeptTables(seed, seed % 3 == 0, seed % 3 == 1, false))
+            .mapToObj(
+                seed -> Simulation.runWithKeptTables(seed, seed % 3 == 0, seed % 3 == 1, false))
             .reduce(Coverage.NONE, Coverage::plus);
 
     assertThat(coverage.counts().get("nights: queries with confirmed records")).isGreaterThan(400);

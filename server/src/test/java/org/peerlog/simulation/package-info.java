@@ -60,8 +60,8 @@
  * </ul>
  *
  * <p>With {@code --kept}, origins keep tables on disks that are small, full or damaged. A few walks
- * are asked again after each night's changes, and each must get just what a fresh query gets. In the
- * usual run that follows, no verdict names a peer that a plain search does not reach.
+ * are asked again after each night's changes, and each must get just what a fresh query gets. In
+ * the usual run that follows, no verdict names a peer that a plain search does not reach.
  *
  * <p>With {@code --paths}, a chain of one to six hops counts as long. A run begins with no faults,
  * while its deepest queries are repeated and the nodes map them. {@code PathFaults} then makes the

@@ -177,8 +177,18 @@ class KeptWalkTest {
             message instanceof VisitReply it
                     && it.confirmations() instanceof Confirmations word
                     && word.work().stream().anyMatch(work -> work.peer() == D)
-                ? new VisitReply(it.query(), it.attempt(), it.visit(), it.criticalPath(), it.credit(),
-                    it.peers(), it.failures(), it.messages(), it.records(), it.paths(), edit.apply(word))
+                ? new VisitReply(
+                    it.query(),
+                    it.attempt(),
+                    it.visit(),
+                    it.criticalPath(),
+                    it.credit(),
+                    it.peers(),
+                    it.failures(),
+                    it.messages(),
+                    it.records(),
+                    it.paths(),
+                    edit.apply(word))
                 : message);
   }
 

@@ -22,8 +22,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
-import org.peerlog.datalog.engine.kept.KeptStore;
-import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.EngineLimits;
@@ -31,6 +29,8 @@ import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.Link;
 import org.peerlog.datalog.engine.path.PathForgeries;
@@ -76,8 +76,8 @@ import org.peerlog.supply.sweep.SweepGuard;
  * turn, and for ending a sleep, and {@code -Dread} for each read of facts and each row. {@code
  * -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no
  * member ask one. {@code -Dslow=7,8} makes those nodes four times as slow, and {@code
- * -Dbacklog=false} has none tell of its backlog. {@code -Dkept=true} has origins keep tables. A seventh number in a run is the stream of its
- * audits, so that a run can repeat an earlier one.
+ * -Dbacklog=false} has none tell of its backlog. {@code -Dkept=true} has origins keep tables. A
+ * seventh number in a run is the stream of its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);

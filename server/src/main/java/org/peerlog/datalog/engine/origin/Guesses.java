@@ -63,7 +63,10 @@ final class Guesses {
 
   /** For that subgoal, which has that key. */
   @Nullable KeptRecord get(int number, long key) {
-    return byKey.get(key) instanceof KeptRecord guess && guess.isOf(subgoals.peerOf(number), subgoals.binding(number)) ? guess : null;
+    return byKey.get(key) instanceof KeptRecord guess
+            && guess.isOf(subgoals.peerOf(number), subgoals.binding(number))
+        ? guess
+        : null;
   }
 
   void remove(KeptRecord guess) {
@@ -95,7 +98,8 @@ final class Guesses {
 
   /** Follows the kept records from a subgoal that is due, as far as there is room. */
   void lookAheadFrom(int number, long key) {
-    if (!(add(key, subgoals.peerOf(number), subgoals.binding(number)) instanceof KeptRecord first)) {
+    if (!(add(key, subgoals.peerOf(number), subgoals.binding(number))
+        instanceof KeptRecord first)) {
       return;
     }
     makeDue(first, number);
