@@ -85,7 +85,7 @@ class CostIT {
     return null;
   }
 
-  /** Each round asks about a product of its own, so no cache has its parts. */
+  /** Each round asks about a product of its own, so no cache has its parts until the last count. */
   private void countQueries(LocalCluster cluster, NodeCounters nodes, int width)
       throws IOException {
     int parts = width + width * width + width * width * width;
@@ -101,6 +101,10 @@ class CostIT {
     Query form = Query.ofForm("upstream");
     count(
         "form-" + parts + "-parts",
+        nodes,
+        round -> ask(cluster, form.with("part", "F" + width + "-" + round), parts + 1));
+    count(
+        "kept-form-" + parts + "-parts",
         nodes,
         round -> ask(cluster, form.with("part", "F" + width + "-" + round), parts + 1));
   }

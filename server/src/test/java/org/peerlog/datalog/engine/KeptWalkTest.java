@@ -12,6 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.engine.wire.Confirmations;
@@ -63,6 +65,21 @@ class KeptWalkTest {
     assertThat(answer.verdict().stats().confirmed()).isEqualTo(4);
     assertThat(answer.verdict().stats().hops()).isEqualTo(2);
     assertThat(visits).hasSize(4).allMatch(visit -> visit.calls().length == 0);
+  }
+
+  @Test
+  void bytesAreCountedBetweenThePeersOfOneNode() {
+    peers.useDirectoryAt(
+        _ -> true,
+        old ->
+            new Directory(
+                2,
+                old.nodes(),
+                old.peers().stream().map(it -> new Peer(it.id(), it.name(), 0, 1)).toList()));
+    long confirming = peers.asAuditor(AUDIT).verdict().stats().bytes();
+    store.retain(_ -> false, _ -> false);
+
+    assertThat(confirming).isPositive().isLessThan(peers.asAuditor(AUDIT).verdict().stats().bytes());
   }
 
   @Test

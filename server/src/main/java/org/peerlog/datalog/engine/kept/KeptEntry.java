@@ -5,7 +5,7 @@ import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 
 /**
- * One record in a segment: its key, its maker, its length, and its bytes. An instance is a cursor
+ * One record in a segment: its key, its <i>giver</i> (the peer whose subgoal it is), its length, and its bytes. An instance is a cursor
  * over a run of entries, which may be damaged.
  */
 final class KeptEntry {
@@ -17,15 +17,15 @@ final class KeptEntry {
   private final ByteReader in;
   int offset;
   long key;
-  int maker;
+  int giver;
   int length;
 
   KeptEntry(byte[] entries) {
     in = new ByteReader(entries);
   }
 
-  static void write(ByteWriter out, long key, int maker, Row record) {
-    out.putLong(key).putFixedInt(maker).putFixedInt(record.length()).putRaw(record);
+  static void write(ByteWriter out, long key, int giver, Row record) {
+    out.putLong(key).putFixedInt(giver).putFixedInt(record.length()).putRaw(record);
   }
 
   /** Reads only the head. Returns false if no entry has such a one. */
@@ -35,7 +35,7 @@ final class KeptEntry {
     }
     offset = in.position();
     key = in.getLong();
-    maker = in.getFixedInt();
+    giver = in.getFixedInt();
     length = in.getFixedInt();
     return length > 0 && length <= MOST_RECORD_BYTES;
   }

@@ -30,7 +30,7 @@ import org.peerlog.datalog.value.Row;
  * journal/kept-tables-at-the-origin.md.
  *
  * <p>Invariant: <b>nothing rests on what it returns.</b> A query works out the token from those
- * very bytes, and uses them only if their maker has the same. So it needs no sync and no checksum,
+ * very bytes, and uses them only if their giver has the same. So it needs no sync and no checksum,
  * and loss, damage or a collision of keys costs only time.
  */
 public final class KeptStore {
@@ -43,7 +43,7 @@ public final class KeptStore {
   /** Of its memory, the cache has one part in so many, and what waits for the disk may have two. */
   private static final int BUFFER_SHARE = 16;
 
-  /** The maker of an entry that has been erased. */
+  /** The giver of an entry that has been erased. */
   private static final int NOBODY = -1;
 
   private final Settings settings;
@@ -136,39 +136,39 @@ public final class KeptStore {
   /**
    * Replaces the key's record, unless the disk is too far behind.
    *
-   * @param isNight whether it is of a long walk, and should outlast audits' records
+   * @param isNight whether it is of a long walk, and should outlast the day's
    */
-  public void keep(int asker, boolean isNight, long key, int maker, Row record) {
+  public void keep(int asker, boolean isNight, long key, int giver, Row record) {
     if (record.length() > KeptEntry.MOST_RECORD_BYTES
         || (find(key, 0) instanceof byte[] old && record.equals(new Row(old, 0, old.length)))) {
       return;
     }
-    index.put(key, append(new Segment.Owner(asker, isNight), key, maker, record));
+    index.put(key, append(new Segment.Owner(asker, isNight), key, giver, record));
   }
 
   public void forget(long key) {
     index.put(key, KeptIndex.NOWHERE);
   }
 
-  /** Soon no file has anything that the asker was given by that maker. */
-  public synchronized void erase(int asker, int maker) {
+  /** Soon no file has anything that the asker was given by that giver. */
+  public synchronized void erase(int asker, int giver) {
     for (Segment each : segments) {
       if (each.owner.asker() == asker) {
-        erase(each, maker);
+        erase(each, giver);
       }
     }
   }
 
-  /** Erases the records of all other askers, and those from all other makers. */
-  public synchronized void retain(IntPredicate askers, IntPredicate makers) {
+  /** Erases the records of all other askers, and those from all other givers. */
+  public synchronized void retain(IntPredicate askers, IntPredicate givers) {
     for (Segment each : List.copyOf(segments)) {
       if (!askers.test(each.owner.asker())) {
         evict(each);
         continue;
       }
-      for (int maker : each.costs.keySet().toIntArray()) {
-        if (!makers.test(maker)) {
-          erase(each, maker);
+      for (int giver : each.costs.keySet().toIntArray()) {
+        if (!givers.test(giver)) {
+          erase(each, giver);
         }
       }
     }
@@ -230,12 +230,12 @@ public final class KeptStore {
   }
 
   /** Returns its place. */
-  private synchronized long append(Segment.Owner owner, long key, int maker, Row record) {
+  private synchronized long append(Segment.Owner owner, long key, int giver, Row record) {
     int bytes = KeptEntry.HEAD_BYTES + record.length();
     if (unwrittenBytes + bytes > 2 * (settings.memoryBytes / BUFFER_SHARE)) {
       return KeptIndex.NOWHERE;
     }
-    makeRoom(Math.max(bytes, leastCost), maker, key);
+    makeRoom(Math.max(bytes, leastCost), giver, key);
     Segment segment = growing.get(owner);
     if (segment == null || segment.cost >= segmentCost) {
       segment = new Segment(freeNumber(), new Segment.Name(++lastSerial, owner));
@@ -247,25 +247,25 @@ public final class KeptStore {
       unwritten.add(segment);
       files.wake();
     }
-    KeptEntry.write(segment.tail, key, maker, record);
+    KeptEntry.write(segment.tail, key, giver, record);
     unwrittenBytes += bytes;
-    charge(segment, maker, bytes);
+    charge(segment, giver, bytes);
     return place;
   }
 
-  private void charge(Segment segment, int maker, int bytes) {
+  private void charge(Segment segment, int giver, int bytes) {
     long more = Math.max(bytes, leastCost);
-    if (maker != NOBODY) {
-      segment.costs.addTo(maker, more);
+    if (giver != NOBODY) {
+      segment.costs.addTo(giver, more);
     }
     segment.cost += more;
     cost += more;
   }
 
-  private void makeRoom(long more, int maker, long chance) {
+  private void makeRoom(long more, int giver, long chance) {
     while ((cost + more > settings.diskBytes || segments.size() >= MOST_SEGMENTS)
         && !segments.isEmpty()) {
-      evict(Eviction.choose(segments, maker, chance));
+      evict(Eviction.choose(segments, giver, chance));
     }
   }
 
@@ -299,10 +299,10 @@ public final class KeptStore {
     }
   }
 
-  private void erase(Segment segment, int maker) {
-    if (segment.costs.remove(maker) > 0) {
+  private void erase(Segment segment, int giver) {
+    if (segment.costs.remove(giver) > 0) {
       growing.remove(segment.owner, segment);
-      unerased.computeIfAbsent(segment, _ -> new IntOpenHashSet()).add(maker);
+      unerased.computeIfAbsent(segment, _ -> new IntOpenHashSet()).add(giver);
       files.wake();
     }
   }
@@ -349,7 +349,7 @@ public final class KeptStore {
       }
       add(segment);
       for (var entry = new KeptEntry(bytes); entry.next(); segment.written = entry.end()) {
-        charge(segment, entry.maker, KeptEntry.HEAD_BYTES + entry.length);
+        charge(segment, entry.giver, KeptEntry.HEAD_BYTES + entry.length);
       }
       if (segment.written < bytes.length) {
         evict(segment);
@@ -358,19 +358,19 @@ public final class KeptStore {
     }
     for (var entry = new KeptEntry(bytes); entry.next() && has(segment); ) {
       Segment other = byNumber.get(KeptIndex.segmentOf(index.get(entry.key)));
-      if (entry.maker != NOBODY && (other == null || other.serial <= segment.serial)) {
+      if (entry.giver != NOBODY && (other == null || other.serial <= segment.serial)) {
         index.put(entry.key, KeptIndex.place(segment.number, entry.offset));
       }
     }
   }
 
-  /** Overwrites those makers' entries where they lie, or else gives the segment up. */
-  private void blank(Segment segment, IntSet makers) {
+  /** Overwrites those givers' entries where they lie, or else gives the segment up. */
+  private void blank(Segment segment, IntSet givers) {
     int end = 0;
     if (readWhole(segment.file, segment.written) instanceof byte[] bytes) {
       var out = new ByteWriter(bytes.length);
       for (var entry = new KeptEntry(bytes); entry.next(); end = entry.end()) {
-        if (makers.contains(entry.maker)) {
+        if (givers.contains(entry.giver)) {
           if (index.get(entry.key) == KeptIndex.place(segment.number, entry.offset)) {
             forget(entry.key);
           }

@@ -35,7 +35,7 @@ final class Segment {
   final Owner owner;
   final String file;
 
-  /** By maker, its part of the {@link #cost}. A maker whose records are erased is not here. */
+  /** By giver, its part of the {@link #cost}. A giver whose records are erased is not here. */
   final Int2LongOpenHashMap costs = new Int2LongOpenHashMap(0);
 
   /** What it takes of the budget. */

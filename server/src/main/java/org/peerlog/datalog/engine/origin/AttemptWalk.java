@@ -117,7 +117,7 @@ final class AttemptWalk
                 context.limits()));
     records =
         new PulledWalk(start, subgoals, of.directory, of.route, of.memory, of.results.rows(), this);
-    // A fresh audit leaves no trace either. A night is too dear to be thrown away.
+    // A fresh query leaves no trace either. A night is too dear to be thrown away.
     table =
         context.keptStore() instanceof KeptStore store && (hasMinutes || !of.isFresh)
             ? new KeptTable(store, of.route.originPeer(), start.shape(), hasMinutes)
@@ -334,6 +334,11 @@ final class AttemptWalk
   @Override
   public void countConfirmed(int count) {
     of.results.countConfirmed(count);
+  }
+
+  @Override
+  public void passedWithinNode(int bytes) {
+    of.results.addCosts(0, bytes, CriticalPath.START);
   }
 
   @Override

@@ -16,7 +16,7 @@ import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Walks the kept records ahead of an attempt's walk, so that a whole audit can be confirmed in one
+ * Walks the kept records ahead of an attempt's walk, so that a whole walk can be confirmed in one
  * round. It holds each such record until the walk comes to need it.
  *
  * <p>Invariant: it changes nothing of the walk. So a wrong guess adds no part, version or debt.

@@ -26,7 +26,7 @@ final class KeptRecord {
     SENT,
     CONFIRMED,
 
-    /** Its maker has another now, or could not tell. */
+    /** Its giver has another now, or could not tell. */
     REFUSED
   }
 

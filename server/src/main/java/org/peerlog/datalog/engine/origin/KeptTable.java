@@ -11,11 +11,11 @@ import org.peerlog.datalog.value.Row;
 /**
  * One attempt's way into the {@link KeptStore}: the records that its asker has for its shape.
  *
- * <p>Invariant: it keeps only what a maker has said may be kept, and erases a maker's records once
+ * <p>Invariant: it keeps only what a giver has said may be kept, and erases a giver's records once
  * that is seen to have changed.
  */
 final class KeptTable {
-  /** A walk with fewer records is an audit, however much time it has. */
+  /** A walk with fewer records is no night, however much time it has. */
   private static final int NIGHT_RECORDS = 4096;
 
   private final KeptStore store;

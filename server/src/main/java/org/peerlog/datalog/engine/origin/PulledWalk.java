@@ -95,6 +95,9 @@ final class PulledWalk {
     /** Its own node has given that entry, when it was asked for both parts. */
     void given(int number, RecordEntry entry);
 
+    /** So much has passed between the asker and another peer of its node, in no frame. */
+    void passedWithinNode(int bytes);
+
     /** See {@link WalkEntry#REFUSED}. */
     void refused(Peer peer);
   }
@@ -368,6 +371,10 @@ final class PulledWalk {
       if (lacking != 0) {
         listener.dueForTables(sender, number, lacking);
       }
+    }
+    if (sender == route.originNode() && subgoals.peerOf(number) != route.originPeer()) {
+      int recordBytes = areConfirmed ? 0 : entry.record().length();
+      listener.passedWithinNode(subgoals.subgoal(number).length() + recordBytes);
     }
     if (parts == WalkSubgoals.BOTH && !areConfirmed) {
       listener.given(number, entry);
