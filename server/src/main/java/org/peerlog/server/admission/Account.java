@@ -9,6 +9,9 @@ final class Account {
     final Cost cost = new Cost();
     final boolean isForeign;
 
+    /** See {@link QueryShape#isLocal}. */
+    final boolean isLocal;
+
     /** The long work of its queries since the last of them ended. */
     long fruitlessMillis;
 
@@ -25,8 +28,9 @@ final class Account {
     /**
      * @param doubt for so many free queries it has the benefit of the doubt
      */
-    Shape(double doubt, boolean isForeign) {
+    Shape(double doubt, boolean isForeign, boolean isLocal) {
       this.isForeign = isForeign;
+      this.isLocal = isLocal;
       isSpread = isForeign;
       this.doubt = doubt;
     }

@@ -52,7 +52,7 @@ public final class Admissions implements Queries {
   private static final long SHORT_COLD_DEADLINE_MILLIS = 2 * SHORT_DEADLINE_MILLIS;
 
   /** Behind a fault, even the queries of a light load pile up, though not to so many. */
-  private static final int CROWD_QUERIES = 16;
+  static final int CROWD_QUERIES = 16;
 
   /** The same, for the queries of all origins. */
   private static final int CROWD_SITES = 32;
@@ -200,12 +200,11 @@ public final class Admissions implements Queries {
     query.ticket = ticket;
     // A keeper prices all of an origin's places alike, so those of many minutes would fill its
     // book.
-    List<Keeper> keepers = patience == 1 ? bookings.keepers(now) : List.of();
+    boolean needsKeepers = patience == 1 && !account.shape.isLocal;
+    List<Keeper> keepers = needsKeepers ? bookings.keepers(now) : List.of();
     // Other nodes see only the origin, so it must itself put a flood's refusals on the flood.
     boolean isBystander = book.isBesideAFlood(account) || book.mainToken.hasRoomBeside(account);
-    if (!isBystander
-        && forecast.refuses(
-            query.id, query.deadline - query.askedAt, running.size() >= CROWD_QUERIES, now)) {
+    if (!isBystander && losesTheDraw(query, running.size() >= CROWD_QUERIES, now)) {
       ticket.refuse(Reason.BACKLOG, now);
     } else if (!isBystander && keepers.stream().anyMatch(each -> each.isPausedFor(ticket, now))) {
       ticket.refuse(Reason.KEEPER_FULL, now);
@@ -217,10 +216,17 @@ public final class Admissions implements Queries {
           host.nodes() > Bookings.FEW_NODES
               && forecast.isDrawing(query.deadline - query.askedAt, now);
       ticket.book(keepers, isBystander, hasWonADraw, now);
-      if (keepers.isEmpty() && patience == 1 && !isBystander && ticket.isWaiting()) {
+      if (keepers.isEmpty() && needsKeepers && !isBystander && ticket.isWaiting()) {
         keeperless.add(ticket);
       }
     }
+  }
+
+  private boolean losesTheDraw(RunningQuery query, boolean hasCrowd, long now) {
+    long allowed = query.deadline - query.askedAt;
+    return query.ticket().account.shape.isLocal
+        ? forecast.refusesHere(query.id, allowed, now)
+        : forecast.refuses(query.id, allowed, hasCrowd, now);
   }
 
   /**
@@ -288,6 +294,9 @@ public final class Admissions implements Queries {
    */
   private void review(RunningQuery query, boolean isLoaded, long now) {
     if (query.mayAnswer.isDone()) {
+      if (query.lacksAPeer) {
+        release(query, /* hasEnded= */ true, now);
+      }
       return;
     }
     query.loadedMillis += isLoaded ? TICK_MILLIS : 0;
@@ -559,7 +568,7 @@ public final class Admissions implements Queries {
         query.isAtLastChance(now)
             && (wasBookedInError(query, isLoaded(now), now)
                 || (!book.isBesideAFlood(query.ticket().account)
-                    && forecast.refuses(query.id, allowed, /* hasCrowd= */ false, now)));
+                    && losesTheDraw(query, /* hasCrowd= */ false, now)));
     boolean isBehindItsOwnFlood =
         query.ticket().account.isHogging() && book.holdings().all() > left;
     if (left > Math.max(TICK_MILLIS, allowed / 32) && !isMisjudged && !isBehindItsOwnFlood) {

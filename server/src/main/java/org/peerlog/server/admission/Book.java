@@ -46,21 +46,23 @@ final class Book {
 
   private static final double OVERHEAD_MEMORY_MILLIS = 500;
 
-  private record Key(Asker asker, int shape, int patience) {}
+  private record Key(Asker asker, QueryShape shape, int patience) {}
 
   final int workers;
   final MainToken mainToken = new MainToken();
 
   private final Map<Key, Account> accounts = new LinkedHashMap<>();
-  private final Map<Integer, Shape> shapes = new LinkedHashMap<>();
+  private final Map<QueryShape, Shape> shapes = new LinkedHashMap<>();
 
   /** A new keeper is charged at first for queries that began before it was one. */
-  private final Shape foreign = new Shape(3, /* isForeign= */ true);
+  private final Shape foreign = new Shape(3, /* isForeign= */ true, /* isLocal= */ false);
 
   private final Holdings holdings = new Holdings();
   private final SequencedSet<Asker> knownAskers = new LinkedHashSet<>();
 
+  private int allOpen;
   private int ownOpen;
+  private int localOpen;
   private int origins;
   private long reviewedAt;
   private volatile int sharedMillis;
@@ -80,9 +82,11 @@ final class Book {
     this.reviewedAt = now;
   }
 
-  Account accountOf(Asker asker, int shape, int patience, long now) {
+  Account accountOf(Asker asker, QueryShape shape, int patience, long now) {
     review(now);
-    Shape known = shapes.computeIfAbsent(shape, _ -> new Shape(0.25, /* isForeign= */ false));
+    Shape known =
+        shapes.computeIfAbsent(
+            shape, _ -> new Shape(0.25, /* isForeign= */ false, shape.isLocal()));
     var key = new Key(asker, shape, patience);
     // A member's new tokens share an account for their first query, so new names lift no cap.
     if (!accounts.containsKey(key) && knownAskers.add(asker)) {
@@ -108,7 +112,8 @@ final class Book {
 
   /** Each other origin has a member's share, under a number that no member has. */
   private static Key keyOf(int node) {
-    return new Key(new Asker(Asker.STRANGERS - 1 - node, ""), 0, 1);
+    return new Key(
+        new Asker(Asker.STRANGERS - 1 - node, ""), new QueryShape(0, /* isLocal= */ false), 1);
   }
 
   /** Sets how many places an account holds, once some are given up, or taken from those offered. */
@@ -120,7 +125,9 @@ final class Book {
     account.cost.open += open;
     account.shape.cost.open += open;
     account.waiting += wanted;
+    allOpen += open;
     ownOpen += account.isForeign() ? 0 : open;
+    localOpen += account.shape.isLocal ? open : 0;
     mainToken.change(account, open + wanted);
     holdings.add(account.asker, open * account.placeMicros, wanted * account.placeMicros);
   }
@@ -265,6 +272,14 @@ final class Book {
 
   boolean hasHog() {
     return hasHog;
+  }
+
+  int allOpen() {
+    return allOpen;
+  }
+
+  int localOpen() {
+    return localOpen;
   }
 
   int ownOpen() {

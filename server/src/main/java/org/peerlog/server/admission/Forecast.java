@@ -84,7 +84,16 @@ final class Forecast {
    * @param hasCrowd whether this origin runs so many queries that they could fill its own link
    */
   boolean refuses(long query, long allowedMillis, boolean hasCrowd, long now) {
-    long backlog = Math.max(millis(now), hasCrowd ? ownLinkMillis : 0);
+    return loses(query, allowedMillis, Math.max(millis(now), hasCrowd ? ownLinkMillis : 0));
+  }
+
+  /** The same, for a query that needs no other node. */
+  synchronized boolean refusesHere(long query, long allowedMillis, long now) {
+    Word own = ownWords.getOrDefault(here, NOTHING);
+    return !own.hasLapsed(now) && loses(query, allowedMillis, own.millis(now));
+  }
+
+  private static boolean loses(long query, long allowedMillis, long backlog) {
     double excess = backlog - toleratedMillis(allowedMillis);
     return excess > 0 && (query >>> 11) * 0x1p-53 > StrictMath.exp(-excess / MEAN_EXTRA_MILLIS);
   }

@@ -27,7 +27,7 @@ final class WaitingList {
   /** A burst that is cut only to this, or less deeply, is no overload. */
   private static final double TRIMMED_SHARE = 0.5;
 
-  /** For a queue that has grown slowly. */
+  /** For a queue that has grown slowly, or has only a few queries. */
   private static final double SAFE_SHARE = 0.4;
 
   /** Up to this a place is given at once. */
@@ -154,7 +154,8 @@ final class WaitingList {
         account.isFlooding()
             ? holdings.all() + account.placeMicros / 1e3
             : holdings.aheadOf(account.asker);
-    boolean hasRoom = ahead <= (request.mayWait ? STANDING_SHARE : OVERLOAD_SHARE) * left;
+    boolean hasRoom =
+        ahead <= shareFor(account, request.mayWait ? STANDING_SHARE : OVERLOAD_SHARE) * left;
     boolean isBesideOneOther = account.cost.open == 0 && 4 * ahead < holdings.all();
     if (book.mustRest(account, now)) {
       conclude(request, false, now);
@@ -177,7 +178,7 @@ final class WaitingList {
    */
   private void decideWhenDue(Request request, double ahead, double left, long now) {
     Account account = request.account;
-    boolean hasRoom = ahead <= STANDING_SHARE * left;
+    boolean hasRoom = ahead <= shareFor(account, STANDING_SHARE) * left;
     if (book.isBesideAFlood(account)) {
       conclude(request, ahead <= MOST_SHARE * left, now);
     } else if (isOverloadComing(left, now)) {
@@ -255,10 +256,22 @@ final class WaitingList {
     return comingMillis;
   }
 
+  /** So few queries have a long book only while the node is slow, as when its code is compiled. */
+  private double shareFor(Account account, double shareInACrowd) {
+    boolean areFew = book.allOpen() + waiting.size() < Admissions.CROWD_QUERIES;
+    return areFew && account.shape.endedEver > 0 && !account.isFlooding()
+        ? SAFE_SHARE
+        : shareInACrowd;
+  }
+
+  /** A local query waits for one turn, and not for what the others have yet to do elsewhere. */
   private boolean isAmongFirstFew(Account account, long now) {
-    return !account.isForeign()
-        && account.cost.open < firstPlaces
-        && book.ownOpen() < (isOverloadedFor(account, now) ? book.workers : 2 * firstPlaces);
+    if (account.isForeign() || account.cost.open >= firstPlaces) {
+      return false;
+    }
+    return account.shape.isLocal
+        ? book.localOpen() < 2 * firstPlaces
+        : book.ownOpen() < (isOverloadedFor(account, now) ? book.workers : 2 * firstPlaces);
   }
 
   /** The cap on a token, and on a shape, grows with each query that ends, as in slow start. */

@@ -453,6 +453,36 @@ class AdmissionsTest {
   }
 
   @Test
+  void aQueryThatLacksAPeerGivesUpItsPlaceThoughItsRowsHaveLeft() {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    pass(500);
+    assertThat(client.confirmations).isOne();
+    client.started.getFirst().waiting(List.of(new Wait("smelt", Wait.Reason.UNREACHABLE)));
+    pass(100);
+    assertThat(client.started.getFirst().ticket().account.cost.open).isZero();
+  }
+
+  @Test
+  void aFewAskersAtASlowNodeAreServedThoughOthersHaveJustBeenRefused() {
+    serviceMillis = 200;
+    for (int i = 0; i < 40; i++, pass(250)) {
+      ask(new Asker(i % 8, "auditor"), 4000, 0);
+    }
+    int before = clients.size();
+    for (int i = 0; i < 7; i++) {
+      ask(new Asker(i, "auditor"), 4000, 0);
+    }
+    ask(new Asker(8, "hasty"), 300, 0);
+    ask(new Asker(9, "hasty"), 300, 0);
+    pass(100);
+    Client last = ask(new Asker(7, "auditor"), 4000, 0);
+    pass(4000);
+    assertThat(clients.subList(before + 7, before + 9)).allMatch(Client::wasRefusedPromptly);
+    assertThat(clients.subList(before, before + 7)).allMatch(Client::wasServed);
+    assertThat(last.wasServed()).isTrue();
+  }
+
+  @Test
   void othersLongQueriesDoNotShutAnAuditorOutOfACalmNode() {
     for (int i = 0; i < 50; i++) {
       ask("patient", 60 * DEADLINE, 50 * DEADLINE);

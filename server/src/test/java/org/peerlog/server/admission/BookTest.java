@@ -55,7 +55,7 @@ class BookTest {
   }
 
   private void ask(Asker asker, long deadline, long askedAt) {
-    Account account = book.accountOf(asker, 0, 1, askedAt);
+    Account account = book.accountOf(asker, new QueryShape(0, false), 1, askedAt);
     long dueAt = askedAt + Math.min(Ticket.DUE_MILLIS, (deadline - askedAt) / 8);
     WaitingList.Decision decision =
         (hasPlace, now) -> {

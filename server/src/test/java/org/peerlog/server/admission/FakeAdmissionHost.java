@@ -47,6 +47,24 @@ public final class FakeAdmissionHost implements Admissions.Host {
         Duration.ofMillis(millisLeft));
   }
 
+  /** As the API reads it, with the rules of the peer where it is asked. */
+  static Question readBy(Program rules, String text, Asker asker, long millisLeft) {
+    Question plain = question(asker, Query.parse(text, rules), millisLeft);
+    return new Question(
+        plain.origin(),
+        plain.token(),
+        plain.isOwner(),
+        plain.query(),
+        plain.asOf(),
+        plain.epochs(),
+        plain.notBefore(),
+        plain.today(),
+        plain.timeLeft(),
+        plain.waited(),
+        plain.evidence(),
+        new Question.ReadBy(1, rules));
+  }
+
   @Override
   public long nowMillis() {
     return now;

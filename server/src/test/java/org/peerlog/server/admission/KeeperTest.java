@@ -19,6 +19,7 @@ import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.wire.BookingFrame;
 import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
@@ -104,6 +105,15 @@ class KeeperTest {
   void aLightLoadWaitsForNoRoundTrip() {
     offer(50, 10_000);
     assertThat(clients).allMatch(each -> each.wasServed() && each.decidedAt == each.askedAt);
+  }
+
+  @Test
+  void aQueryThatNeedsNoOtherNodeStartsAtOnceThoughTheHubAndItsOriginAreFull() {
+    offer(1000, 3000);
+    assertThat(clients).anyMatch(Client::wasRefusedPromptly);
+    var local = FakeAdmissionHost.readBy(Program.EMPTY, "p(1). ?- p(X).", new Asker(1, "b"), 1000);
+    assertThat(nodes.get(1).admissions.admit(local).toCompletableFuture())
+        .isCompletedWithValueMatching(RunningQuery.class::isInstance);
   }
 
   @Test
