@@ -63,6 +63,7 @@ public final class FakeAdmissionHost implements Admissions.Host {
         plain.timeLeft(),
         plain.waited(),
         plain.evidence(),
+        plain.isFresh(),
         new Question.ReadBy(1, rules));
   }
 
