@@ -1,5 +1,8 @@
 package org.peerlog.peer.store.rocks;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.peer.store.rocks.Fixtures.add;
 import static org.peerlog.peer.store.rocks.Fixtures.at;
@@ -88,6 +91,28 @@ class ChangeFeedTest {
                     .isValueUnchanged(
                         KeyHashes.valuePart(KeyHashes.ofFirstValue(Row.of(row(value)))), first))
         .containsExactly("x", "z");
+  }
+
+  @Test
+  void amongLoadsAndSmallWritesNoChangeIsMissedAndFewAreImagined() {
+    var random = new Random(1);
+    Map<Integer, Long> lastWrites = new HashMap<>();
+    long first = store.lastVersion();
+    int imagined = 0;
+    for (int step = 0; step < 150; step++) {
+      int from = random.nextInt(5000);
+      int to = from + (random.nextInt(10) == 0 ? 600 : 3);
+      long last = load(from, to);
+      IntStream.range(from, to).forEach(key -> lastWrites.put(key, last));
+      for (int key = random.nextInt(20); key < 5000; key += 20) {
+        long since = random.nextLong(first, last);
+        boolean isUnchanged = isUnchanged(since, last, "s", 0, "k" + key);
+        boolean isWritten = lastWrites.getOrDefault(key, 0L) > since;
+        assertThat(isUnchanged && isWritten).as("k%d from %d to %d", key, since, last).isFalse();
+        imagined += isUnchanged || isWritten ? 0 : 1;
+      }
+    }
+    assertThat(imagined).as("keys that share a hash").isLessThan(50);
   }
 
   @Test

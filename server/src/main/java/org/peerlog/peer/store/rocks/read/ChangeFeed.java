@@ -57,10 +57,14 @@ public final class ChangeFeed {
     private final long[] slots;
 
     /**
-     * Has three bits of one word set for each value part in the slots. It is a sixteenth of their
-     * size, and so is more often in the processor's cache.
+     * Pairs of words. The first has three bits set for each value part in the slots, and the second
+     * for those written after {@link #lastBulk}. It is an eighth of their size, and so is more
+     * often in the processor's cache.
      */
     private final long[] filter;
+
+    /** What was read since a load need not look through the slots for that load's keys. */
+    private volatile long lastBulk;
 
     /** A bit for each group whose newest version is above the base. */
     private volatile long writtenGroups;
@@ -71,7 +75,7 @@ public final class ChangeFeed {
       highestFloor = Arrays.stream(floors).max().orElseThrow();
       newest = floors.clone();
       slots = new long[slotCount];
-      filter = new long[slotCount / FEWEST_SLOTS];
+      filter = new long[2 * slotCount / FEWEST_SLOTS];
       long written = 0;
       for (int group = 0; group < floors.length; group++) {
         written |= floors[group] > base ? 1L << group : 0;
@@ -94,12 +98,14 @@ public final class ChangeFeed {
       return at;
     }
 
-    boolean mayHave(int keyHash) {
-      return (~(long) SLOTS.getOpaque(filter, wordOf(keyHash)) & bitsOf(keyHash)) == 0;
+    /** False only if no slot of that value part has a version after this one. */
+    boolean mayHave(int keyHash, long since) {
+      int word = wordOf(keyHash) + (since < lastBulk ? 0 : 1);
+      return (~(long) SLOTS.getOpaque(filter, word) & bitsOf(keyHash)) == 0;
     }
 
     private int wordOf(int keyHash) {
-      return (keyHash >>> 6) & (filter.length - 1);
+      return (keyHash >>> 5) & (filter.length - 2);
     }
 
     private static long bitsOf(int keyHash) {
@@ -130,7 +136,11 @@ public final class ChangeFeed {
       long before = writtenGroups;
       writtenGroups = before | 1L << group;
       SLOTS.setOpaque(newest, group, Math.max(newest[group], version));
-      SLOTS.setOpaque(filter, wordOf(keyHash), filter[wordOf(keyHash)] | bitsOf(keyHash));
+      int word = wordOf(keyHash);
+      SLOTS.setOpaque(filter, word, filter[word] | bitsOf(keyHash));
+      if (version > lastBulk) {
+        SLOTS.setOpaque(filter, word + 1, filter[word + 1] | bitsOf(keyHash));
+      }
       SLOTS.setOpaque(slots, at, (long) keyHash << Integer.SIZE | (version - base));
       return old == 0;
     }
@@ -192,7 +202,7 @@ public final class ChangeFeed {
     if ((long) SLOTS.getOpaque(known.newest, group) <= Math.min(one, other)) {
       return true;
     }
-    if (!known.mayHave(keyHash)) {
+    if (!known.mayHave(keyHash, Math.min(one, other))) {
       return known.floor(keyHash) <= Math.min(one, other);
     }
     // If the key is absent and the writer fills that slot meanwhile, this errs on the safe side.
@@ -207,7 +217,7 @@ public final class ChangeFeed {
     }
     Table known = table;
     long since = Math.min(one, other);
-    if (known.mayHave(valuePart)) {
+    if (known.mayHave(valuePart, since)) {
       int mask = known.slots.length - 1;
       int at = valuePart & mask;
       for (long slot; (slot = known.get(at)) != 0; at = (at + 1) & mask) {
@@ -273,12 +283,12 @@ public final class ChangeFeed {
       startAt(through);
       return;
     }
-    events.forEach((index, some) -> addKeys(index, some, through));
-    if (events.values().stream().mapToLong(List::size).sum() > WHOLE_EVENTS) {
-      lastEvents = new LastEvents(through, List.of(), 0);
-    } else {
-      lastEvents = withNewEvents(events.values());
+    boolean isBulk = events.values().stream().mapToLong(List::size).sum() > WHOLE_EVENTS;
+    if (isBulk) {
+      table.lastBulk = through;
     }
+    events.forEach((index, some) -> addKeys(index, some, through));
+    lastEvents = isBulk ? new LastEvents(through, List.of(), 0) : withNewEvents(events.values());
     lastVersion = through;
   }
 
@@ -288,6 +298,7 @@ public final class ChangeFeed {
       startAt(through);
       return;
     }
+    table.lastBulk = through;
     written.unlisted.stream()
         .mapToInt(ChangeFeed::groupOf)
         .distinct()
@@ -365,6 +376,7 @@ public final class ChangeFeed {
     Table old = table;
     int slots = Math.max(FEWEST_SLOTS, 4 * Integer.highestOneBit(keysKept));
     var next = new Table(old.base, floors, slots);
+    next.lastBulk = old.lastBulk;
     for (long slot : old.slots) {
       next.put(Table.keyHash(slot), old.version(slot));
     }
