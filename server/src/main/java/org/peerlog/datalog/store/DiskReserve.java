@@ -26,19 +26,28 @@ public enum DiskReserve {
   }
 
   public boolean allows(Path folder, long bytes) {
+    return spareBytes(folder) >= bytes;
+  }
+
+  private long spareBytes(Path folder) {
     File disk = folder.toFile();
+    long usable = disk.getUsableSpace();
     // A disk that can't be asked has no size. Writing to it will show what is wrong.
-    return disk.getUsableSpace() >= keptBytes + bytes || disk.getTotalSpace() == 0;
+    return usable == 0 && disk.getTotalSpace() == 0 ? Long.MAX_VALUE : usable - keptBytes;
   }
 
   /**
+   * Returns how many it could take.
+   *
    * @throws NoRoomException unless the folder's disk can take so many more bytes
    */
-  public void require(Path folder, long bytes) {
-    if (!allows(folder, bytes)) {
+  public long require(Path folder, long bytes) {
+    long spare = spareBytes(folder);
+    if (spare < bytes) {
       throw new NoRoomException(
           "the disk is too full for it, and needs %d MiB free"
               .formatted(Math.ceilDiv(keptBytes + bytes, 1 << 20)));
     }
+    return spare;
   }
 }

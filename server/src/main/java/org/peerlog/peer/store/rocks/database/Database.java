@@ -1,5 +1,6 @@
 package org.peerlog.peer.store.rocks.database;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -53,6 +54,10 @@ public final class Database implements AutoCloseable {
   /** About what a write buffer spends on a record, besides its bytes. */
   private static final int RECORD_OVERHEAD = 24;
 
+  private static final long SMALL_BYTES = 4 << 20;
+  private static final long AMPLE_BYTES = 4L << 30;
+  private static final long AMPLE_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** A lock on a file keeps out only other processes. */
   private static final Set<Path> OPEN_FOLDERS = ConcurrentHashMap.newKeySet();
 
@@ -76,6 +81,7 @@ public final class Database implements AutoCloseable {
 
   private boolean isAllSynced = true;
   private volatile long lastWriteNanos;
+  private volatile long ampleUntilNanos = System.nanoTime();
   private volatile boolean closed;
 
   /** Creates it if the folder is empty. */
@@ -198,10 +204,16 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** See {@link DiskReserve#require}. */
+  /**
+   * See {@link DiskReserve#require}. A disk with far more room than it could fill meanwhile is
+   * asked about small writes only now and then.
+   */
   public void requireRoom(DiskReserve reserve, long bytes) {
     checkOpen();
-    reserve.require(folder, bytes);
+    long now = System.nanoTime();
+    if (bytes > SMALL_BYTES || now - ampleUntilNanos >= 0) {
+      ampleUntilNanos = reserve.require(folder, bytes) > AMPLE_BYTES ? now + AMPLE_NANOS : now;
+    }
   }
 
   public boolean hasSoundManifest() {
