@@ -114,6 +114,12 @@ public interface Store extends Contents, AutoCloseable {
   /** Both copies serve this version as of now, which {@link #versionServedBy} will remember. */
   void noteServed(long version);
 
+  /** Whether a power cut could take the time of the last {@link #noteServed}. */
+  boolean hasUnsyncedTime();
+
+  /** Makes that time durable, unless it is so new that the next entry may yet save it for free. */
+  void syncTimeIfIdle();
+
   /**
    * The newest version that is known to have been served by that time, or 0. Any thread may call.
    *
@@ -164,7 +170,7 @@ public interface Store extends Contents, AutoCloseable {
    */
   void saveNote(byte[] note);
 
-  /** Makes the last note and served time durable, for less than saving the metadata costs. */
+  /** Makes the last note durable, for less than saving the metadata costs. */
   void syncNote();
 
   /** The note that was there at opening; empty if it was damaged, or the metadata is gone. */

@@ -219,10 +219,17 @@ public abstract sealed class Replicator permits Primary, Replica {
   public final void tick() {
     partners.forEach(partner -> guard(partner, () -> waited(partner)));
     stamping.tick(limits.retryTicks());
-    if (epochs.needsSync() && ++unsavedTicks >= UNSAVED_TICKS) {
+    if (hasUnsyncedNotes() && ++unsavedTicks >= UNSAVED_TICKS) {
       unsavedTicks = 0;
-      guard(epochs::syncKnown);
+      if (epochs.needsSync()) {
+        guard(epochs::syncKnown);
+      }
+      guard(store::syncTimeIfIdle);
     }
+  }
+
+  private boolean hasUnsyncedNotes() {
+    return epochs.needsSync() || store.hasUnsyncedTime();
   }
 
   /** So many ticks have passed, all before the {@linkplain #ticksToNextWork next with work}. */
@@ -235,7 +242,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     if (isWaiting()) {
       return 1;
     }
-    return failure == null && epochs.needsSync() ? UNSAVED_TICKS - unsavedTicks : Integer.MAX_VALUE;
+    return failure == null && hasUnsyncedNotes() ? UNSAVED_TICKS - unsavedTicks : Integer.MAX_VALUE;
   }
 
   /** Whether every partner is in step or away, and nothing waits to be logged. */

@@ -405,6 +405,14 @@ final class SimulatedStore implements Store {
   public void noteServed(long version) {}
 
   @Override
+  public boolean hasUnsyncedTime() {
+    return false;
+  }
+
+  @Override
+  public void syncTimeIfIdle() {}
+
+  @Override
   public long versionServedBy(long millis) {
     return 0;
   }

@@ -1,5 +1,6 @@
 package org.peerlog.peer.store.rocks;
 
+import java.time.Duration;
 import static org.peerlog.datalog.value.Invariants.check;
 
 import java.io.IOException;
@@ -54,6 +55,9 @@ final class RocksStore implements Store {
   /** A write is refused before its append would be, since that ends an epoch. */
   private static final long USUAL_APPEND_BYTES = 4 << 20;
 
+  /** A little under the second between two calls of {@link #syncTimeIfIdle}. */
+  private static final long IDLE_NANOS = Duration.ofMillis(800).toNanos();
+
   private final StoreSettings settings;
   private final Tuning tuning;
   private final ReadResources reads;
@@ -74,6 +78,9 @@ final class RocksStore implements Store {
   private volatile StoreState state;
   private volatile byte[] metadata;
   private volatile long lostVersion;
+
+  /** When the last served time was noted, if it has not been synced. */
+  private OptionalLong unsyncedTimeNanos = OptionalLong.empty();
 
   RocksStore(
       Path root,
@@ -281,6 +288,24 @@ final class RocksStore implements Store {
     try {
       if (!times.has(version)) {
         folder.writeServed(times.add(version, nowMillis));
+        unsyncedTimeNanos = OptionalLong.of(System.nanoTime());
+      }
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+  }
+
+  @Override
+  public boolean hasUnsyncedTime() {
+    return unsyncedTimeNanos.isPresent();
+  }
+
+  @Override
+  public void syncTimeIfIdle() {
+    try {
+      if (hasUnsyncedTime() && System.nanoTime() - unsyncedTimeNanos.getAsLong() >= IDLE_NANOS) {
+        folder.syncServed();
+        unsyncedTimeNanos = OptionalLong.empty();
       }
     } catch (IOException e) {
       throw health.stop(e);

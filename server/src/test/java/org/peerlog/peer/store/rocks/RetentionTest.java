@@ -124,6 +124,16 @@ class RetentionTest {
   }
 
   @Test
+  void theLastServedTimeIsSyncedOnceNoWriteHasFollowedIt() throws InterruptedException {
+    assertThat(store.hasUnsyncedTime()).isFalse();
+    store.noteServed(1, 1000);
+    assertThat(store.hasUnsyncedTime()).isTrue();
+    Thread.sleep(Duration.ofSeconds(1));
+    store.syncTimeIfIdle();
+    assertThat(store.hasUnsyncedTime()).isFalse();
+  }
+
+  @Test
   void eachVersionOfABusyPeerHasTheFirstTimeThatEitherCopyServedIt() {
     var random = new SplittableRandom(1);
     store.noteServed(1, 1000);

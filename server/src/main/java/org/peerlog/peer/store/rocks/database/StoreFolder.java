@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * FORMAT     the disk format's number
  * metadata   the copy's own few bytes, with a checksum
  * note       the latest addition to those, which is synced a second later
- * served     when the newest version was first served, which is not synced
+ * served     when the newest version was first served, which is synced once writes pause
  * db/        the database
  * next/      a whole database that is about to replace it
  * damaged/   the last database that was found damaged, kept in case it is the only one with a write
@@ -258,9 +258,10 @@ public final class StoreFolder {
 
   public void syncNote() throws IOException {
     noteFile.sync();
-    if (Files.exists(root.resolve("served"))) {
-      servedFile.sync();
-    }
+  }
+
+  public void syncServed() throws IOException {
+    servedFile.sync();
   }
 
   /** Empty if it is missing or can't be read, since a store is whole without it. */
