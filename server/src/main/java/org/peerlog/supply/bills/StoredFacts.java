@@ -80,7 +80,7 @@ public final class StoredFacts {
       if (index.columns().getFirst() == column) {
         PrefixSearch.forEach(
             snapshot, index, near::mayBegin, pause, give(action, /* hasGroup= */ false));
-        if (snapshot.mayHaveInLead(index, Revisions.END_OF_GROUP, pause)) {
+        if (snapshot.mayHaveSlashInLead(index, pause)) {
           PrefixSearch.forEach(
               snapshot, index, _ -> true, pause, give(action, /* hasGroup= */ true));
         }

@@ -129,9 +129,9 @@ final class RecordingSnapshot implements Snapshot {
   }
 
   @Override
-  public boolean mayHaveInLead(Index index, char mark, Runnable pause) {
+  public boolean mayHaveSlashInLead(Index index, Runnable pause) {
     read.add(index.relation());
-    return stored.mayHaveInLead(index, mark, pause);
+    return stored.mayHaveSlashInLead(index, pause);
   }
 
   @Override

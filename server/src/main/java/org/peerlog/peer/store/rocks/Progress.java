@@ -1,5 +1,9 @@
 package org.peerlog.peer.store.rocks;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.peerlog.peer.store.rocks.facts.LeadSlashes;
+import org.peerlog.peer.store.rocks.facts.StoredIndex;
 import java.util.List;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.value.ByteReader;
@@ -50,6 +54,36 @@ record Progress(
         .putVarint(newerHalfBytes)
         .putLong(lastMac)
         .toArray();
+  }
+
+  /**
+   * Followed by the ids of the indexes that have no {@link LeadSlashes}. Release 0.3.0 does not
+   * read those, and its first write drops them, so they can't be stale.
+   */
+  byte[] encodeWithSlashes(Schema schema) {
+    byte[] own = encode();
+    var out = new ByteWriter(128).putRaw(own, 0, own.length);
+    for (StoredIndex index : schema.indexes()) {
+      if (index.leadSlashes().hasNoneFrom(lastVersion)) {
+        out.putVarint(index.id());
+      }
+    }
+    return out.toArray();
+  }
+
+  /** Tells the indexes what {@link #encodeWithSlashes} has saved. */
+  static void recallSlashes(Database database, Schema schema) {
+    if (database.get(MetadataKeys.PROGRESS.prefix()) instanceof byte[] saved) {
+      var in = new ByteReader(saved);
+      long version = decode(in).lastVersion();
+      Set<Long> ids = new HashSet<>();
+      while (in.remaining() > 0) {
+        ids.add(in.getVarint());
+      }
+      schema.indexes().stream()
+          .filter(index -> ids.contains((long) index.id()))
+          .forEach(index -> index.leadSlashes().startWithNone(version));
+    }
   }
 
   Progress appended(List<Entry> entries, long bytes, long logBudgetBytes, long keptAfter) {

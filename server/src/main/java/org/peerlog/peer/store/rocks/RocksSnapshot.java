@@ -170,7 +170,7 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
-  public boolean mayHaveInLead(Index index, char mark, Runnable pause) {
+  public boolean mayHaveSlashInLead(Index index, Runnable pause) {
     StoredIndex stored = schema.index(index.ordinal());
     Runnable between =
         () -> {
@@ -179,7 +179,7 @@ final class RocksSnapshot implements Snapshot {
         };
     try {
       return !state.hasWrittenSince(version, stored)
-          || stored.leadMarks().mayHave(mark, state.database(), stored, version, between);
+          || stored.leadSlashes().mayHave(state.database(), stored, version, between);
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }

@@ -80,7 +80,7 @@ final class Schema {
       StoredIndex fresh = stored(next, index, id);
       StoredIndex chosen = known.stream().filter(fresh::sameShape).findFirst().orElse(fresh);
       if (chosen.id() == id) {
-        fresh.leadMarks().startEmpty();
+        fresh.leadSlashes().startWithNone(0);
         known.add(fresh);
         id++;
       }

@@ -102,6 +102,7 @@ final class StoreState {
     this.catalog = new Catalog(database);
     this.unfinished = new UnfinishedWrite(database);
     this.progress = Progress.read(database);
+    Progress.recallSlashes(database, catalog.newest());
     this.oldestVersion = progress.oldestVersion();
     this.firstVersion = progress.lastVersion();
     this.forgotten = Retention.forgotten(database);
@@ -569,6 +570,6 @@ final class StoreState {
 
   private void record(AtomicWrite batch, Progress next) {
     log.trim(batch, progress.firstLogged(), next.firstLogged());
-    batch.put(MetadataKeys.PROGRESS.prefix(), next.encode());
+    batch.put(MetadataKeys.PROGRESS.prefix(), next.encodeWithSlashes(catalog.newest()));
   }
 }

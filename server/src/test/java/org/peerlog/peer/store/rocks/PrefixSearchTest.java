@@ -1,5 +1,7 @@
 package org.peerlog.peer.store.rocks;
 
+import org.peerlog.peer.store.rocks.database.MetadataKeys;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -107,6 +109,30 @@ class PrefixSearchTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStartReadsNoNamesForASlashUnlessAnEarlierReleaseWroteLast(
+      boolean isEarlier, @TempDir Path folder) {
+    try (var stores = newStores()) {
+      var store = (RocksStore) stores.open(folder);
+      save(store, new Write.Rules(RULES));
+      save(store, use("A-1"));
+      if (isEarlier) {
+        byte[] plain = Progress.read(store.database()).encode();
+        store.database().write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), plain));
+      }
+    }
+    for (int start = 0; start < 2; start++) {
+      try (var stores = newStores()) {
+        Store store = stores.open(folder);
+        var pages = new AtomicInteger();
+        assertThat(mayHaveASlash(store, pages::incrementAndGet)).isFalse();
+        assertThat(pages).hasValue(isEarlier && start == 0 ? 1 : 0);
+        save(store, use("B-" + start));
+      }
+    }
+  }
+
   private static RocksStores newStores() {
     return new RocksStores(new StoreSettings(16 << 20, false, Duration.ofDays(1), 1 << 16));
   }
@@ -125,13 +151,17 @@ class PrefixSearchTest {
   }
 
   private static boolean mayHaveASlash(Store store) {
+    return mayHaveASlash(store, () -> {});
+  }
+
+  private static boolean mayHaveASlash(Store store, Runnable afterPage) {
     Snapshot facts = latest(store);
     Index byName =
         facts.program().indexes().stream()
             .filter(it -> it.columns().getFirst() == 1)
             .toList()
             .getFirst();
-    return facts.mayHaveInLead(byName, '/', () -> {});
+    return facts.mayHaveSlashInLead(byName, afterPage);
   }
 
   private static int compare(Snapshot facts, Set<String> names, String wanted, boolean withSlips) {

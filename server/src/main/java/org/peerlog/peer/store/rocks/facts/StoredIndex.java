@@ -16,7 +16,7 @@ public final class StoredIndex {
   private final int relationHash;
   private final int[] columns;
   private final List<Type> types;
-  private final LeadMarks leadMarks = new LeadMarks();
+  private final LeadSlashes leadSlashes = new LeadSlashes();
 
   /**
    * @param types in declared order
@@ -37,8 +37,8 @@ public final class StoredIndex {
     return relation;
   }
 
-  public LeadMarks leadMarks() {
-    return leadMarks;
+  public LeadSlashes leadSlashes() {
+    return leadSlashes;
   }
 
   public int arity() {
@@ -94,7 +94,7 @@ public final class StoredIndex {
         }
         starts[column + 1] = cells.position();
       }
-      leadMarks.add(lead);
+      leadSlashes.add(lead);
       byte[] event = Events.bucket(id, lead, 1 + restBytes + Events.STAMP_BYTES);
       int at = Events.factLength(event) - restBytes;
       event[at - 1] = (byte) Events.slot(lead);
