@@ -1,5 +1,6 @@
 package org.peerlog.peer.store.rocks.read;
 
+import java.util.Comparator;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -36,6 +37,8 @@ public final class ChangeFeed {
 
   /** An event is as large as its fact, so 512 of them could take 16 MiB at each copy. */
   private static final int WHOLE_EVENT_BYTES = 128 << 10;
+
+  private static final Comparator<byte[]> BY_VERSION = Comparator.comparingLong(ChangeFeed::version);
 
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -157,8 +160,16 @@ public final class ChangeFeed {
     }
   }
 
-  /** Every event after one version, and perhaps some more. */
-  private record LastEvents(long after, List<byte[]> events, long bytes) {}
+  /** Every event after one version, and perhaps some more, in the order of their versions. */
+  private record LastEvents(long after, List<byte[]> events, long bytes) {
+    int firstAfter(long version) {
+      int first = events.size();
+      while (first > 0 && version(events.get(first - 1)) > version) {
+        first--;
+      }
+      return first;
+    }
+  }
 
   private final LongSupplier heapBytes;
   private volatile Table table = Table.empty(0);
@@ -238,11 +249,11 @@ public final class ChangeFeed {
   /** The events of the versions after one and up to another; null if some are forgotten. */
   @Nullable List<byte[]> eventsBetween(long after, long through) {
     LastEvents known = lastEvents;
-    return after < known.after()
-        ? null
-        : known.events().stream()
-            .filter(event -> version(event) > after && version(event) <= through)
-            .toList();
+    if (after < known.after()) {
+      return null;
+    }
+    int from = known.firstAfter(after);
+    return known.events().subList(from, Math.max(from, known.firstAfter(through)));
   }
 
   /** See {@link org.peerlog.datalog.store.Snapshot#leadsWrittenSince}. */
@@ -283,7 +294,11 @@ public final class ChangeFeed {
       startAt(through);
       return;
     }
-    boolean isBulk = events.values().stream().mapToLong(List::size).sum() > WHOLE_EVENTS;
+    long count = 0;
+    for (List<byte[]> some : events.values()) {
+      count += some.size();
+    }
+    boolean isBulk = count > WHOLE_EVENTS;
     if (isBulk) {
       table.lastBulk = through;
     }
@@ -324,6 +339,7 @@ public final class ChangeFeed {
         bytes += event.length;
       }
     }
+    all.subList(lastEvents.events().size(), all.size()).sort(BY_VERSION);
     long after = lastEvents.after();
     int dropped = 0;
     for (; all.size() - dropped > WHOLE_EVENTS || bytes > WHOLE_EVENT_BYTES; dropped++) {

@@ -21,6 +21,9 @@ public final class ScanCache {
   /** A scan also serves so many versions before the last, for queries that began before them. */
   private static final int RECENT_VERSIONS = 256;
 
+  /** Reading one bucket again costs about as much as going through so many small writes. */
+  private static final int VERSIONS_FOR_A_READ = 16;
+
   private static final int ENTRY_OVERHEAD = 256;
   private static final int EVENT_OVERHEAD = 24;
 
@@ -104,7 +107,9 @@ public final class ScanCache {
     long floor = isPast ? wanted : Math.max(0, last - RECENT_VERSIONS);
     long through = isPast ? wanted : last;
     List<byte[]> later =
-        scan == null || scan.isOneBucket() || wanted < scan.floor()
+        scan == null
+                || (scan.isOneBucket() && through - scan.through() > VERSIONS_FOR_A_READ)
+                || wanted < scan.floor()
             ? null
             : feed.eventsBetween(scan.through(), through);
     if (scan != null && later != null) {
