@@ -1,5 +1,6 @@
 package org.peerlog.supply.gate;
 
+import org.peerlog.supply.rules.StandardRelease;
 import static org.peerlog.supply.gate.StandardTables.CERTIFICATE;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
 import static org.peerlog.supply.gate.StandardTables.SITE_CERTIFICATE;
@@ -121,6 +122,9 @@ final class LeftOutCertificateCheck implements GateCheck {
    */
   private static void forEachRespelt(
       Proposal write, List<Value[]> rows, LookAlikes.Names parts, Consumer<Value[]> action) {
+    if (rows.isEmpty()) {
+      return;
+    }
     Map<Value, List<Value[]>> unlisted =
         rows.stream()
             .filter(row -> !write.after.has(StandardTables.PART, row[0]))
@@ -164,8 +168,7 @@ final class LeftOutCertificateCheck implements GateCheck {
   }
 
   private static boolean isKeptIn(PeerState peer) {
-    return FactRows.declaration(peer.rules(), KEPT) instanceof Declaration declared
-        && declared.columns().toString().equals(COLUMNS);
+    return StandardRelease.declares(peer.rules(), KEPT, COLUMNS);
   }
 
   private static boolean replacesRegister(Section section) {

@@ -59,7 +59,7 @@ public final class LoadNotes {
     this.way = request.options().way();
   }
 
-  long count() {
+  public long count() {
     return problems.kept.size() + problems.more + warnings.kept.size() + warnings.more;
   }
 

@@ -57,9 +57,16 @@ public final class StandardTables {
 
   /** Whether rules are built on the standard ones, however they have been edited. */
   public static boolean underlie(Program rules) {
-    return StandardRelease.underlies(rules)
-        || Stream.of(PART, BOM, CERTIFICATE, REVOKED, OUTSIDE)
-            .allMatch(name -> rules.relation(name) != null && fits(rules, name));
+    return rules.attachment(Descent.class, Descent::new).isStandard;
+  }
+
+  private record Descent(boolean isStandard) {
+    Descent(Program rules) {
+      this(
+          StandardRelease.underlies(rules)
+              || Stream.of(PART, BOM, CERTIFICATE, REVOKED, OUTSIDE)
+                  .allMatch(name -> rules.relation(name) != null && fits(rules, name)));
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.peerlog.supply.gate;
 
+import org.peerlog.supply.rules.StandardRelease;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.PART;
@@ -75,7 +76,6 @@ public final class StrayBills {
   }
 
   private static boolean isKeptIn(Program rules) {
-    return FactRows.declaration(rules, TABLE) instanceof Declaration declared
-        && declared.columns().toString().equals("[assembly: text]");
+    return StandardRelease.declares(rules, TABLE, "[assembly: text]");
   }
 }

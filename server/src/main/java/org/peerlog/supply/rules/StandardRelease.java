@@ -1,5 +1,7 @@
 package org.peerlog.supply.rules;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.peerlog.datalog.language.Program;
@@ -30,11 +32,19 @@ public final class StandardRelease {
         && index.relation().equals("bom");
   }
 
-  static boolean declares(Program program, String name, String columns) {
+  /** Whether it stores that relation with just those columns, given as {@code [name: type]}. */
+  public static boolean declares(Program program, String name, String columns) {
     return program.relation(name) instanceof Relation relation
         && relation.declaration() instanceof Declaration declaration
-        && declaration.columns().toString().equals(columns);
+        && program
+            .attachment(ColumnTexts.class, _ -> new ColumnTexts(new ConcurrentHashMap<>()))
+            .byRelation
+            .computeIfAbsent(name, _ -> declaration.columns().toString())
+            .equals(columns);
   }
+
+  /** Each write asks about several. */
+  private record ColumnTexts(Map<String, String> byRelation) {}
 
   public static boolean underlies(Program program) {
     return Stream.of("bom", "certificate", "outside", "component", "evidence")

@@ -59,6 +59,9 @@ public record Declaration(List<Column> columns, List<Index> indexes, Span span) 
    * defaults, at the end.
    */
   public @Nullable String conflictWith(Declaration earlier) {
+    if (columns.equals(earlier.columns)) {
+      return null;
+    }
     if (misfit(earlier) instanceof String misfit) {
       return misfit;
     }

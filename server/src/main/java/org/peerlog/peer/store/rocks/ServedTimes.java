@@ -41,7 +41,9 @@ final class ServedTimes {
   private record Recent(long after, List<Served> times) {
     Recent with(Served next) {
       List<Served> longer = new ArrayList<>(times);
-      longer.removeIf(each -> each.millis >= next.millis);
+      while (!longer.isEmpty() && longer.getLast().millis >= next.millis) {
+        longer.removeLast();
+      }
       longer.add(next);
       long forgotten = longer.size() > MOST_RECENT ? longer.removeFirst().version : 0;
       return new Recent(Math.max(after, forgotten), longer);

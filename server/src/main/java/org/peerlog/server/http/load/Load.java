@@ -243,6 +243,10 @@ final class Load {
       RepeatedLines.check(request, staging, notes);
     }
     SlipGate.judge(request, staged, merge.rulesAfter(staged.before()), history, passed, notes);
+    if (request.options().way() == WayIn.FACTS && notes.count() == 0) {
+      noteMatches(staged, /* problems= */ 0);
+      return Json.object().put("version", staged.before().version()); // Its reply has no counts.
+    }
     ObjectNode report = LoadReport.of(request, staged, reported);
     try {
       notes.conclude(report);
