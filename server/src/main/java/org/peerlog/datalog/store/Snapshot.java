@@ -110,8 +110,8 @@ public interface Snapshot {
   }
 
   /**
-   * False only if no leading value of the index has a slash. The first call on a store that an earlier
-   * release or a checkpoint has filled may read them all.
+   * False only if no leading value of the index has a slash. The first call on a store that an
+   * earlier release or a checkpoint has filled may read them all.
    *
    * @param pause is run now and then meanwhile, and may throw
    */

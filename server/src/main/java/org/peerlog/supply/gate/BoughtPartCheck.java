@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
+import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
@@ -49,7 +50,8 @@ final class BoughtPartCheck implements GateCheck {
     while (numbers.hasNext()) {
       byte[] key = numbers.key();
       StagedRow number = numbers.takeFirst();
-      if ((bills.has(key) || coming.has(key)) && !products.has(key)) {
+      boolean isBillGiven = ((Int) number.row()[1]).value() % 2 == 0;
+      if ((isBillGiven || bills.has(key) || coming.has(key)) && !products.has(key)) {
         Value assembly = number.row()[0];
         StagedRow named =
             write.after.find(BOM, 1, assembly, line -> !line.row()[0].equals(assembly));
@@ -62,7 +64,8 @@ final class BoughtPartCheck implements GateCheck {
 
   /**
    * The numbers whose bill or purchase the write gives, or of which it removes a sign that they are
-   * the peer's own. A number's first row has the origin that a refusal should name.
+   * the peer's own. A number's first row has the origin that a refusal should name. Its second
+   * column is a rank, which is even if the write gives the bill.
    */
   private static RowCursor concernedNumbers(Proposal write) {
     RowSorter numbers = write.staged.newSorter();
@@ -84,7 +87,8 @@ final class BoughtPartCheck implements GateCheck {
     }
     for (String relation : List.of(BOM, PART, PRODUCT)) {
       for (RowCursor rows = write.staged.removed(relation); rows.next(); ) {
-        numbers.add(new Value[] {rows.row()[relation.equals(BOM) ? 1 : 0], Value.of(rank)}, null);
+        numbers.add(
+            new Value[] {rows.row()[relation.equals(BOM) ? 1 : 0], Value.of(rank + 1)}, null);
       }
     }
     return numbers.sorted();

@@ -1,6 +1,5 @@
 package org.peerlog.supply.gate;
 
-import org.peerlog.supply.rules.StandardRelease;
 import static org.peerlog.supply.gate.StandardTables.CERTIFICATE;
 import static org.peerlog.supply.gate.StandardTables.REVOKED;
 import static org.peerlog.supply.gate.StandardTables.SITE_CERTIFICATE;
@@ -14,8 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.peerlog.client.Check;
-import org.peerlog.datalog.language.ast.Declaration;
-import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
@@ -27,6 +24,7 @@ import org.peerlog.supply.feed.NearPrefixes;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.Spelling;
 import org.peerlog.supply.gate.Coverage.Certificate;
+import org.peerlog.supply.rules.StandardRelease;
 
 /**
  * A row that a mapping leaves out of the register revokes nothing, though it may be meant to.

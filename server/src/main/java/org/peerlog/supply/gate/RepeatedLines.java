@@ -71,31 +71,27 @@ public final class RepeatedLines {
   }
 
   private static void refuseRepeats(LoadRequest request, RowCursor given, LoadNotes notes) {
-    Value[] last = null;
-    Origin first = null;
-    while (given.next()) {
+    for (Origin first = null; given.next(); first = given.origin()) {
+      if (first == null || !given.isRepeat()) {
+        continue;
+      }
       Value[] row = given.row();
       Origin origin = requireNonNull(given.origin());
       Section section = request.sections().get(origin.section());
-      if (first != null
-          && Arrays.equals(last, row)
-          && !SectionOptions.ONE.equals(section.options().get(SectionOptions.REPEATED))) {
+      if (!SectionOptions.ONE.equals(section.options().get(SectionOptions.REPEATED))) {
         notes.problem(
             origin,
             ("this repeats %s (%s). If both are needed, write one line with the sum of their"
                     + " quantities, or say repeated = sum in the mapping file. If the sub-assembly"
                     + " is listed twice, delete the repeat, or say repeated = one")
                 .formatted(describe(request, first, origin), describe(row)));
-      } else if (first != null
-          && Arrays.equals(last, row)
-          && !UploadedUnits.unitOf(request, first).equals(UploadedUnits.unitOf(request, origin))) {
+      } else if (!UploadedUnits.unitOf(request, first)
+          .equals(UploadedUnits.unitOf(request, origin))) {
         notes.problem(
             origin,
             "this repeats %s (%s) in another unit; give it one unit, or convert with bom.units in the mapping file"
                 .formatted(describe(request, first, origin), describe(row)));
       }
-      last = row;
-      first = origin;
     }
   }
 

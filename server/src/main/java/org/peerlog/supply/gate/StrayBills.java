@@ -1,6 +1,5 @@
 package org.peerlog.supply.gate;
 
-import org.peerlog.supply.rules.StandardRelease;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.PART;
@@ -16,6 +15,7 @@ import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
+import org.peerlog.supply.rules.StandardRelease;
 
 /**
  * Remembers the bills that {@code POST /facts} has saved under an assembly that no audit reaches.

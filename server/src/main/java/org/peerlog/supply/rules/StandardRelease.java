@@ -1,8 +1,8 @@
 package org.peerlog.supply.rules;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;

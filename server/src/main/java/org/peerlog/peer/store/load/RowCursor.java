@@ -17,6 +17,7 @@ public final class RowCursor {
   private final SortedKeys keys;
   private final int width;
   private byte @Nullable [] key;
+  private byte @Nullable [] keyBefore;
 
   RowCursor(SortedKeys keys, int width) {
     this.keys = keys;
@@ -52,11 +53,17 @@ public final class RowCursor {
   }
 
   private boolean take(byte @Nullable [] next) {
+    keyBefore = key;
     key = next;
     if (key != null) {
       keys.advance();
     }
     return key != null;
+  }
+
+  /** Whether this row is the same as the one that the cursor was at before. */
+  public boolean isRepeat() {
+    return keyBefore != null && SortKeys.compareRows(keyBefore, requireNonNull(key)) == 0;
   }
 
   public Value[] row() {

@@ -93,8 +93,10 @@ public final class RowSorter {
 
   void spill() {
     Run run = space.newRun();
-    for (byte[] key : SortKeys.sorted(unsorted)) {
-      run.add(key);
+    byte[][] sorted = SortKeys.sorted(unsorted);
+    for (int i = 0, fetched = 0; i < sorted.length; i++) {
+      fetched = i < fetched ? fetched : SortKeys.prefetch(sorted, i);
+      run.add(sorted[i]);
     }
     run.finish();
     runs.add(run);

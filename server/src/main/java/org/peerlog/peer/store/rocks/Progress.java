@@ -1,15 +1,15 @@
 package org.peerlog.peer.store.rocks;
 
 import java.util.HashSet;
-import java.util.Set;
-import org.peerlog.peer.store.rocks.facts.LeadSlashes;
-import org.peerlog.peer.store.rocks.facts.StoredIndex;
 import java.util.List;
+import java.util.Set;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.peer.store.rocks.database.Database;
 import org.peerlog.peer.store.rocks.database.MetadataKeys;
+import org.peerlog.peer.store.rocks.facts.LeadSlashes;
+import org.peerlog.peer.store.rocks.facts.StoredIndex;
 
 /**
  * How far a store has got, saved atomically with every change to it.

@@ -1,10 +1,10 @@
 package org.peerlog.peer.store.rocks;
 
-import java.time.Duration;
 import static org.peerlog.datalog.value.Invariants.check;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

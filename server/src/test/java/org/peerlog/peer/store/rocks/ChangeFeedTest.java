@@ -1,8 +1,5 @@
 package org.peerlog.peer.store.rocks;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.peer.store.rocks.Fixtures.add;
 import static org.peerlog.peer.store.rocks.Fixtures.at;
@@ -15,7 +12,10 @@ import static org.peerlog.peer.store.rocks.Fixtures.write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;

@@ -1,7 +1,5 @@
 package org.peerlog.peer.store.rocks;
 
-import org.peerlog.peer.store.rocks.database.MetadataKeys;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -13,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +23,7 @@ import org.peerlog.datalog.store.StoreSettings;
 import org.peerlog.datalog.store.Write;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.PrefixSearch;
+import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.peerlog.supply.feed.NearPrefixes;
 import org.peerlog.supply.feed.Spelling;
 

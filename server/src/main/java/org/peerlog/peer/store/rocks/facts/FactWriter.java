@@ -35,7 +35,6 @@ public final class FactWriter {
   private static final int FEW_BYTES = 128;
 
   private static final int FEW_BYTES_DISCOUNT = 8;
-  private static final int PREFETCHED_EVENTS = 64;
 
   private static final byte[] NO_VALUE = {};
 
@@ -44,10 +43,6 @@ public final class FactWriter {
   private final SplittableRandom random;
   private final Map<StoredIndex, List<byte[]>> events = new LinkedHashMap<>();
   private final ByteWriter packed = new ByteWriter(256);
-
-  /** Only so that the compiler keeps the loads of {@link #prefetch}. */
-  @SuppressWarnings("unused")
-  private int prefetched;
 
   public FactWriter(Database database, long oldestVersion, long seed) {
     this.database = database;
@@ -72,7 +67,7 @@ public final class FactWriter {
       int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.length);
       List<byte[]> distinct = new ArrayList<>();
       for (int i = 0, fetched = 0; i < sorted.length; ) {
-        fetched = i < fetched ? fetched : prefetch(sorted, i);
+        fetched = i < fetched ? fetched : SortKeys.prefetch(sorted, i);
         byte[] key = Arrays.copyOf(sorted[i], Events.bucketLength(sorted[i]));
         int bytes = 0;
         distinct.clear();
@@ -91,15 +86,6 @@ public final class FactWriter {
         }
       }
     }
-  }
-
-  /** Sorted events lie all over memory. Touched in one loop, their cache misses overlap. */
-  private int prefetch(byte[][] sorted, int from) {
-    int to = Math.min(sorted.length, from + PREFETCHED_EVENTS);
-    for (int i = from; i < to; i++) {
-      prefetched += sorted[i][0] + sorted[i][sorted[i].length - 1];
-    }
-    return to;
   }
 
   private boolean isSampled(int bytes, int leastBytes) {

@@ -19,6 +19,12 @@ import org.peerlog.peer.store.rocks.database.MetadataKeys;
 public final class SortKeys {
   private static final Value[] NO_COLUMNS = {Events.NO_LEAD};
 
+  private static final int PREFETCHED_KEYS = 64;
+
+  /** Only so that the compiler keeps the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private static int prefetched;
+
   private SortKeys() {}
 
   public static byte[] of(Value[] row, long tag) {
@@ -40,6 +46,20 @@ public final class SortKeys {
   /** By row, and then by tag. The rows must have one width. */
   public static byte[][] sorted(List<byte[]> keys) {
     return EventSorter.sorted(keys);
+  }
+
+  /**
+   * Sorted keys lie all over memory. Touched in one loop, their cache misses overlap. Returns the
+   * first that it has not touched.
+   */
+  public static int prefetch(byte[][] sorted, int from) {
+    int to = Math.min(sorted.length, from + PREFETCHED_KEYS);
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += sorted[i][0] + sorted[i][sorted[i].length - 1];
+    }
+    prefetched = sum;
+    return to;
   }
 
   /** The start of a key, which stands for the row's first columns; at least one. */

@@ -1,12 +1,12 @@
 package org.peerlog.peer.store.rocks.read;
 
-import java.util.Comparator;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -38,7 +38,8 @@ public final class ChangeFeed {
   /** An event is as large as its fact, so 512 of them could take 16 MiB at each copy. */
   private static final int WHOLE_EVENT_BYTES = 128 << 10;
 
-  private static final Comparator<byte[]> BY_VERSION = Comparator.comparingLong(ChangeFeed::version);
+  private static final Comparator<byte[]> BY_VERSION =
+      Comparator.comparingLong(ChangeFeed::version);
 
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
 
