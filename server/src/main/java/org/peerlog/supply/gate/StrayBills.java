@@ -15,6 +15,7 @@ import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
+import org.peerlog.supply.rules.StandardRelease;
 
 /**
  * Remembers the bills that {@code POST /facts} has saved under an assembly that no audit reaches.
@@ -75,7 +76,6 @@ public final class StrayBills {
   }
 
   private static boolean isKeptIn(Program rules) {
-    return FactRows.declaration(rules, TABLE) instanceof Declaration declared
-        && declared.columns().toString().equals("[assembly: text]");
+    return StandardRelease.declares(rules, TABLE, "[assembly: text]");
   }
 }
