@@ -2,7 +2,8 @@
 """Runs a plan of benchmark scenarios by the clock, so that drivers on several machines stay in step.
 
 Each line of a plan has a step's name, the seconds until the next step begins, and the arguments of `tools/bench`.
-A step's files are saved as it ends, and one that fails holds up no other.
+A step's files are saved as it ends, and one that fails holds up no other. A driver that is late, or finds that a node
+is not yet serving, begins as soon as it can.
 """
 
 import argparse
@@ -11,10 +12,13 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 BENCH = Path(__file__).resolve().parents[2] / "tools/bench"
+NOT_READY = 1  # The exit code for a system that can't be reached.
+RETRY_SECONDS = 120
 
 
 @dataclass(frozen=True)
@@ -24,24 +28,28 @@ class Step:
     arguments: list[str]
 
 
-def read_steps(plan: Path, starts_at: int) -> Iterator[Step]:
-    for line in plan.read_text().splitlines():
+def read_steps(plans: list[Path], starts_at: int) -> Iterator[Step]:
+    for line in (line for plan in plans for line in plan.read_text().splitlines()):
         if words := shlex.split(line, comments=True):
             yield Step(words[0], starts_at, words[2:])
             starts_at += int(words[1])
 
 
-def start_driver(step: Step, shard: int, options: argparse.Namespace) -> subprocess.Popen[bytes]:
+def run_driver(step: Step, shard: int, options: argparse.Namespace) -> int:
     stem = options.out / f"{step.starts_at}.{step.name}.{shard}"
     command = [str(BENCH), *step.arguments, f"--in={options.system}", "--warm-up=0", f"--start-at={step.starts_at}"]
     command += [f"--shard={shard}/{options.drivers}", f"--out={stem}.result"]
     with open(f"{stem}.txt", "w") as log:
-        return subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
+        while True:
+            code = subprocess.run(command, stdout=log, stderr=subprocess.STDOUT, check=False).returncode
+            if code != NOT_READY or time.time() > step.starts_at + RETRY_SECONDS:
+                return code
+            time.sleep(2)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("plan", type=Path)
+    parser.add_argument("plans", type=Path, nargs="+", help="one after another")
     parser.add_argument("system", type=Path, help="the folder that `bench init` or `bench up` made")
     parser.add_argument("out", type=Path, help="the folder for the results")
     parser.add_argument("--drivers", type=int, default=1, help="how many share the load")
@@ -53,11 +61,13 @@ def main() -> int:
         parser.error("drivers on several machines need a common --start-at")
     options.out.mkdir(parents=True, exist_ok=True)
     shards = range(options.drivers) if options.driver is None else [options.driver]
+    steps = list(read_steps(options.plans, options.start_at or int(time.time()) + options.lead))
     drivers = []
-    for step in read_steps(options.plan, options.start_at or int(time.time()) + options.lead):
-        time.sleep(max(0, step.starts_at - options.lead - time.time()))
-        drivers += [(step, start_driver(step, shard, options)) for shard in shards]
-    failed = [step.name for step, driver in drivers if driver.wait() != 0]
+    with ThreadPoolExecutor(len(steps) * len(shards)) as pool:
+        for step in steps:
+            time.sleep(max(0, step.starts_at - options.lead - time.time()))
+            drivers += [(step, pool.submit(run_driver, step, shard, options)) for shard in shards]
+    failed = [step.name for step, driver in drivers if driver.result() != 0]
     print(f"Failed, or had a wrong answer: {' '.join(dict.fromkeys(failed))}" if failed else "Every step has run.")
     return 1 if failed else 0
 

@@ -140,9 +140,13 @@ def main() -> None:
             for shard in shards
             for timing, node, outcome, why, rows, _, hops, _ in shard["result"]["samples"]
         ]
-        print_requests(requests)
+        if requests:
+            print_requests(requests)
         # Requests that are all sent at once have no schedule: the step then lasts until 90% of them have ended.
         seconds = shards[0]["result"]["seconds"] or quantile((each.seconds for each in requests), 0.9)
+        if not requests:
+            seconds = max(shard["result"]["elapsedSeconds"] for shard in shards)
+        print(f"The machines, in {seconds:.0f} s:\n")
         print_machines(machines, int(start), int(start) + seconds)
 
 

@@ -12,6 +12,7 @@ import org.peerlog.bench.command.Restart;
 import org.peerlog.bench.command.Run;
 import org.peerlog.bench.command.Sizes;
 import org.peerlog.bench.command.SmallOrigin;
+import org.peerlog.bench.command.Sync;
 import org.peerlog.bench.command.TestbedCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       Sizes.class,
       Burst.class,
       Night.class,
+      Sync.class,
       Overload.class,
       Guards.class,
       Restart.class,

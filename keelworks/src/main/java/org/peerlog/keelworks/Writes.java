@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.keelworks.graph.Dice;
 import org.peerlog.keelworks.graph.Parts;
@@ -19,8 +20,12 @@ import org.peerlog.keelworks.graph.SupplyGraph;
  * subjects as audits draw them. A write makes the next amendment and undoes the one made eight
  * writes before, so the data keeps changing without drifting from its shape. In the variant with
  * many loops, some amendments break a loop that audits reach, and undoing one mends it. Immutable.
+ *
+ * <p>A peer may also take {@link Syncs}, each of which counts as {@link #SYNC} writes.
  */
 public final class Writes {
+  public static final int SYNC = 1 << 24;
+
   private static final int IN_FORCE = 8;
   private static final int MAX_AMENDMENTS = 512;
   private static final int WALKS_PER_PEER = 256;
@@ -51,6 +56,7 @@ public final class Writes {
   public record Amendment(int peer, int slot, Change change, long part, long component) {}
 
   private final Keelworks world;
+  private final Syncs syncs;
   private final List<List<Amendment>> cycles = new ArrayList<>();
   private final Long2ObjectOpenHashMap<Amendment> byPart = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<List<Amendment>> byComponent =
@@ -58,6 +64,7 @@ public final class Writes {
 
   public Writes(Keelworks world) {
     this.world = world;
+    syncs = new Syncs(world);
     int peers = world.scale().peers();
     world.peers().forEach(_ -> cycles.add(new ArrayList<>()));
     Dice dice = world.dice("writes");
@@ -95,8 +102,9 @@ public final class Writes {
     }
   }
 
-  /** A peer's write number {@code k}, from 0. */
-  public Write write(int peer, long k) {
+  /** A peer's next write, once it has taken so many. */
+  public Write write(int peer, long taken) {
+    long k = taken % SYNC;
     List<Amendment> cycle = cycles.get(peer);
     Amendment made = cycle.get((int) (k % cycle.size()));
     var write = new Write(new ArrayList<>(before(made)), new ArrayList<>(after(made)));
@@ -108,18 +116,55 @@ public final class Writes {
     return write;
   }
 
+  /** A peer's sync of that number, from 1. */
+  public Write sync(int peer, int number) {
+    if (number < 1 || number > Syncs.MOST) {
+      throw new IllegalArgumentException("there are only syncs 1 to " + Syncs.MOST);
+    }
+    var write = new Write(new ArrayList<>(), new ArrayList<>());
+    LongConsumer amend =
+        part -> {
+          if (of(part) instanceof Amendment made && made.peer == peer && made.slot == -number) {
+            write.remove.addAll(before(made));
+            write.add.addAll(after(made));
+          }
+        };
+    for (int maker = 0; maker < cycles.size(); maker++) {
+      if (maker == peer || world.certifier(maker) == peer) {
+        for (int programme = 0; programme < world.scale().programmes(); programme++) {
+          world.graph().parts(maker, programme, amend);
+        }
+      }
+    }
+    return write;
+  }
+
   /** The one amendment, if any, that concerns a part's bill or certificate. */
   public @Nullable Amendment of(long part) {
-    return byPart.get(part);
+    return byPart.get(part) instanceof Amendment cycled ? cycled : syncs.of(part);
   }
 
   /** The amendments that put a part on some bill. */
   public List<Amendment> adding(long component) {
-    return byComponent.getOrDefault(component, List.of());
+    var all = new ArrayList<>(byComponent.getOrDefault(component, List.of()));
+    syncs.forEachAdder(
+        component,
+        part -> {
+          if (of(part) instanceof Amendment made
+              && made.slot < 0
+              && made.change == Change.ADD_COMPONENT) {
+            all.add(made);
+          }
+        });
+    return all;
   }
 
   /** Whether an amendment holds once its peer has taken this many writes. */
-  public boolean inForce(Amendment amendment, long writes) {
+  public boolean inForce(Amendment amendment, long taken) {
+    if (amendment.slot < 0) {
+      return taken / SYNC >= -amendment.slot;
+    }
+    long writes = taken % SYNC;
     List<Amendment> cycle = cycles.get(amendment.peer);
     return writes > amendment.slot && (writes - 1 - amendment.slot) % cycle.size() < window(cycle);
   }
@@ -167,7 +212,7 @@ public final class Writes {
     int maker = Parts.maker(part);
     long component = Parts.NONE;
     if (Parts.kind(part) > 0 && dice.below(2, part, -1) == 0) {
-      int tier = Math.min(2, Parts.kind(part) - 1);
+      int tier = Syncs.addedTier(Parts.kind(part));
       int index = dice.below(world.graph().members().made(maker, tier), part, -2);
       component = Parts.of(maker, Parts.programme(part), tier, index);
       var bill = new LongArrayList();

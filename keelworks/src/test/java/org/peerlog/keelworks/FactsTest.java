@@ -9,15 +9,19 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.keelworks.demo.Demo;
 import org.peerlog.keelworks.graph.Parts;
@@ -103,6 +107,38 @@ class FactsTest {
         write.remove().forEach(fact -> assertThat(stored.remove(line(fact))).isTrue());
         write.add().forEach(fact -> assertThat(stored.add(line(fact))).isTrue());
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Rules.class)
+  void aSyncChangesAThousandthOfTheCertificatesAndLines(Rules rules) throws IOException {
+    var world = new Keelworks(7, new Scale(10, 1_000_000), rules);
+    var writes = new Writes(world);
+    Map<Boolean, Double> stored = new HashMap<>();
+    Map<Boolean, Double> changed = new HashMap<>();
+    for (int peer = 0; peer < 10; peer++) {
+      Set<String> facts = facts(world, peer);
+      facts.forEach(fact -> count(fact, 1, stored));
+      for (Writes.Write sync : List.of(writes.sync(peer, 1), writes.sync(peer, 2))) {
+        sync.remove().forEach(fact -> assertThat(facts.remove(line(fact))).isTrue());
+        sync.add().forEach(fact -> assertThat(facts.add(line(fact))).isTrue());
+        Stream.concat(sync.remove().stream(), sync.add().stream())
+            .forEach(fact -> count(line(fact), 0.5, changed));
+      }
+    }
+
+    assertThat(changed).hasSize(2);
+    // A certificate that changes is removed and added. So small a graph is a fifth guards' parts.
+    changed.forEach(
+        (isLine, facts) ->
+            assertThat(facts / (isLine ? 1 : 2) / stored.getOrDefault(isLine, 0.0))
+                .isBetween(0.0007, 0.0013));
+  }
+
+  private static void count(String fact, double weight, Map<Boolean, Double> byIsLine) {
+    if (fact.matches("(bom|routing|certificate|approval),.*")) {
+      byIsLine.merge(fact.matches("(bom|routing),.*"), weight, Double::sum);
     }
   }
 

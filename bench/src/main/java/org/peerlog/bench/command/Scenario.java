@@ -46,6 +46,9 @@ public abstract class Scenario implements Callable<Integer> {
   @Option(names = "--plain", description = "Under the standard rules: the query, not the form.")
   boolean plain;
 
+  @Option(names = "--syncs", description = "First completes so many of every member's syncs.")
+  int syncs;
+
   /** Runs the scenario, and adds its figures. */
   abstract void measure(Session session, Figures figures) throws IOException, InterruptedException;
 
@@ -69,6 +72,9 @@ public abstract class Scenario implements Callable<Integer> {
       var conditions = new Driver.Conditions(writes, seconds(deadline));
       var session = new Session(testbed, target, conditions, chosen);
       session.setPlain(plain);
+      if (syncs > 0) {
+        var _ = session.sync(syncs, new Driver.Conditions(0, Duration.ZERO));
+      }
       session.warmUp(warmUpRate, seconds(warmUp));
       Figures figures =
           Testbed.describe(getClass().getAnnotation(Command.class).name(), testbed.setup());

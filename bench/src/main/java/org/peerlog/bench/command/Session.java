@@ -154,6 +154,11 @@ final class Session {
     return result;
   }
 
+  /** See {@link Driver#sync}. */
+  Result sync(int count, Driver.Conditions under) throws IOException, InterruptedException {
+    return driver.sync(count, under);
+  }
+
   /** Asks each question when the one before has ended, with the writes running meanwhile. */
   List<Sample> oneByOne(List<Ask> asks) throws IOException, InterruptedException {
     var samples = new ArrayList<Sample>();

@@ -39,12 +39,17 @@ public abstract class ShardedScenario extends Scenario {
   }
 
   final Result run(Session session, Schedule schedule) throws IOException, InterruptedException {
-    Schedule.Shard part = part();
+    return save(session, session.run(schedule, conditions(writes)));
+  }
+
+  final Driver.Conditions conditions(double writesPerSecond) {
     Instant start = startAt == null ? null : Instant.ofEpochSecond(startAt);
-    Result result =
-        session.run(schedule, new Driver.Conditions(writes, seconds(deadline), part, start));
+    return new Driver.Conditions(writesPerSecond, seconds(deadline), part(), start);
+  }
+
+  final Result save(Session session, Result result) throws IOException {
     if (out != null) {
-      new ShardResult(session.setup(), startAt == null ? 0 : startAt, part, result).write(out);
+      new ShardResult(session.setup(), startAt == null ? 0 : startAt, part(), result).write(out);
     }
     return result;
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.bench.check.Checker;
 import org.peerlog.bench.check.Expected;
@@ -46,8 +47,10 @@ public final class Driver {
 
   private interface Load {
     List<Future<Exchange>> send(ExecutorService auditors, long startNanos)
-        throws InterruptedException;
+        throws IOException, InterruptedException;
   }
+
+  private static final int SYNCS_AT_ONCE = 16;
 
   private final Keelworks world;
   private final Writes writes;
@@ -107,6 +110,23 @@ public final class Driver {
                     }));
           }
           return sent;
+        });
+  }
+
+  /** Has that shard's members take their syncs up to that number, and asks nothing. */
+  public Result sync(int count, Conditions conditions) throws IOException, InterruptedException {
+    return measure(
+        Duration.ZERO,
+        conditions,
+        (_, _) -> {
+          List<Integer> peers =
+              IntStream.range(0, world.scale().peers())
+                  .filter(conditions.shard::has)
+                  .boxed()
+                  .toList();
+          long facts = Parallel.sum(peers, SYNCS_AT_ONCE, peer -> target.sync(peer, count, writes));
+          System.err.println("this driver's syncs added or removed " + facts + " facts");
+          return List.of();
         });
   }
 
@@ -202,13 +222,11 @@ public final class Driver {
         .orElse("");
   }
 
-  private static void awaitStart(@Nullable Instant startAt) throws IOException {
+  private static void awaitStart(@Nullable Instant startAt) {
     if (startAt != null) {
       Duration left = Duration.between(Instant.now(), startAt);
       if (left.isNegative()) {
-        throw new IOException(
-            "this driver was ready %s ms after the start time; allow it longer"
-                .formatted(-left.toMillis()));
+        System.err.println("this driver begins " + -left.toMillis() + " ms late");
       }
       sleepUntil(System.nanoTime() + left.toNanos());
     }

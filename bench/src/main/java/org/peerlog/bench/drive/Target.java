@@ -20,6 +20,11 @@ public interface Target extends AutoCloseable {
   /** Applies a write durably, but only if the peer has taken exactly {@code k}. */
   void write(int peer, int k, Writes.Write write) throws IOException;
 
+  /** Returns once the peer has taken so many syncs, with how many facts this call has sent. */
+  default long sync(int peer, int count, Writes writes) throws IOException {
+    throw new IOException("only Peerlog takes syncs");
+  }
+
   /** The sum of one of Peerlog's counters over its nodes. 0 for a system that lacks it. */
   default double counter(String name) throws IOException {
     return 0;

@@ -72,7 +72,7 @@ public final class PeerlogDeployment implements Deployment {
               .toList(),
           PEERS_LOADING_AT_ONCE,
           peer ->
-              new Versions(connections).loaded(cluster.peer(names.get(peer))).isPresent()
+              new Versions(connections).loaded(cluster.peer(names.get(peer))).syncs() >= 0
                   ? 0
                   : Loader.load(world, peer, cluster.owner(names.get(peer))));
     }

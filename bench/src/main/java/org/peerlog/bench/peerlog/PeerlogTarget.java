@@ -46,6 +46,8 @@ public final class PeerlogTarget implements Target {
 
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(2);
+
   private static final Duration MOST_PAUSE = Duration.ofSeconds(10);
 
   private final Keelworks world;
@@ -54,7 +56,7 @@ public final class PeerlogTarget implements Target {
   private final Versions versions;
   private final List<Cluster.Peer> peers;
   private final Map<String, Integer> numbers = new HashMap<>();
-  private final long[] loadedVersions;
+  private final Loads[] loads;
 
   public PeerlogTarget(Keelworks world, Path folder) throws IOException {
     this.world = world;
@@ -63,16 +65,15 @@ public final class PeerlogTarget implements Target {
     versions = new Versions(connections);
     peers = world.peers().stream().map(cluster::peer).toList();
     world.peers().forEach(name -> numbers.put(name, numbers.size()));
-    loadedVersions = new long[peers.size()];
+    loads = new Loads[peers.size()];
     Parallel.sum(
         IntStream.range(0, peers.size()).boxed().toList(),
         16,
         peer -> {
-          String name = peers.get(peer).name();
-          loadedVersions[peer] =
-              versions
-                  .loaded(peers.get(peer))
-                  .orElseThrow(() -> new IOException(name + " is not loaded; run `bench load`"));
+          loads[peer] = versions.loaded(peers.get(peer));
+          if (loads[peer].syncs() < 0) {
+            throw new IOException(peers.get(peer).name() + " is not loaded; run `bench load`");
+          }
           return 1;
         });
   }
@@ -137,7 +138,7 @@ public final class PeerlogTarget implements Target {
   @Override
   public int writesTaken(int peer) throws IOException {
     Cluster.Peer at = peers.get(peer);
-    int taken = (int) (versions.latest(at) - loadedVersions[peer]);
+    int taken = loads[peer].takenAt(versions.latest(at));
     if (taken < 0) {
       throw new IOException(at.name() + " is still catching up");
     }
@@ -146,14 +147,47 @@ public final class PeerlogTarget implements Target {
 
   @Override
   public void write(int peer, int k, Writes.Write write) throws IOException {
+    write(peer, loads[peer].versionAfter(k), write, Map.of(), WRITE_TIMEOUT);
+  }
+
+  /** Another driver may be doing the same, and the check of the version lets only one succeed. */
+  @Override
+  public long sync(int peer, int count, Writes writes) throws IOException {
     Cluster.Peer at = peers.get(peer);
-    var body =
-        Map.of(
-            "remove", byRelation(write.remove()),
-            "add", byRelation(write.add()),
-            "if_version", loadedVersions[peer] + k);
-    var post = post(at.primary(), at, "/facts", at.ownerToken(), body);
-    int status = connections.send(post, WRITE_TIMEOUT, _ -> {});
+    long giveUpAt = System.nanoTime() + SYNC_TIMEOUT.toNanos();
+    long facts = 0;
+    while (loads[peer].syncs() < count) {
+      try {
+        long version = versions.latest(at);
+        loads[peer] = versions.loaded(at);
+        if (loads[peer].syncs() < count) {
+          Writes.Write sync = writes.sync(peer, loads[peer].syncs() + 1);
+          write(peer, version, sync, Map.of("loaded", List.of(List.of(version + 1))), SYNC_TIMEOUT);
+          facts += sync.add().size() + sync.remove().size();
+        }
+      } catch (IOException e) {
+        if (System.nanoTime() - giveUpAt > 0) {
+          throw new IOException(at.name() + " did not take its sync: " + e.getMessage(), e);
+        }
+        LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+      }
+    }
+    return facts;
+  }
+
+  private void write(
+      int peer,
+      long ifVersion,
+      Writes.Write write,
+      Map<String, List<List<Object>>> alsoAdded,
+      Duration timeout)
+      throws IOException {
+    Cluster.Peer at = peers.get(peer);
+    var added = new HashMap<>(byRelation(write.add()));
+    added.putAll(alsoAdded);
+    var body = Map.of("remove", byRelation(write.remove()), "add", added, "if_version", ifVersion);
+    int status =
+        connections.send(post(at.primary(), at, "/facts", at.ownerToken(), body), timeout, _ -> {});
     if (status != 200) {
       throw new IOException("HTTP " + status);
     }
@@ -214,10 +248,10 @@ public final class PeerlogTarget implements Target {
     Arrays.fill(taken, Reply.Complete.UNLISTED);
     for (var version : verdict.path("versions").properties()) {
       Integer peer = numbers.get(version.getKey());
-      if (peer == null || version.getValue().asLong() < loadedVersions[peer]) {
+      if (peer == null || loads[peer].takenAt(version.getValue().asLong()) < 0) {
         return new Reply.Miss(Outcome.WRONG, "a version from before the load: " + version);
       }
-      taken[peer] = (int) (version.getValue().asLong() - loadedVersions[peer]);
+      taken[peer] = loads[peer].takenAt(version.getValue().asLong());
     }
     JsonNode stats = verdict.path("stats");
     var work =

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import org.peerlog.bench.report.Json;
 import org.peerlog.client.Cluster;
@@ -24,8 +23,8 @@ record Versions(Connections connections) {
     return latest(peer, peer.primary());
   }
 
-  /** The version at which the initial load ended, if it has. Either copy can tell. */
-  OptionalLong loaded(Cluster.Peer peer) throws IOException {
+  /** Either copy can tell. */
+  Loads loaded(Cluster.Peer peer) throws IOException {
     try {
       return loaded(peer, peer.primary());
     } catch (IOException _) {
@@ -38,19 +37,21 @@ record Versions(Connections connections) {
     return status.getFirst().path("version").asLong();
   }
 
-  private OptionalLong loaded(Cluster.Peer peer, Cluster.Node node) throws IOException {
+  private Loads loaded(Cluster.Peer peer, Cluster.Node node) throws IOException {
     if (latest(peer, node) == 0) {
-      return OptionalLong.empty();
+      return new Loads(List.of());
     }
     byte[] query = Json.MAPPER.writeValueAsBytes(Map.of("query", "?- loaded(Version)."));
     List<JsonNode> lines = send(peer, node, HttpMethod.POST, "/query", query);
     if (!lines.getLast().path("status").asText().equals("complete")) {
       throw new IOException(peer.name() + " could not say if it is loaded: " + lines.getLast());
     }
-    return lines.stream()
-        .flatMap(line -> line.path("rows").valueStream())
-        .mapToLong(row -> row.path(0).asLong())
-        .max();
+    return new Loads(
+        lines.stream()
+            .flatMap(line -> line.path("rows").valueStream())
+            .map(row -> row.path(0).asLong())
+            .sorted()
+            .toList());
   }
 
   private List<JsonNode> send(

@@ -58,7 +58,7 @@ public final class Parts {
     return (int) (part >>> INDEX_BITS) & 31;
   }
 
-  static int index(long part) {
+  public static int index(long part) {
     return (int) part & ((1 << INDEX_BITS) - 1);
   }
 
