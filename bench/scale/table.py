@@ -145,7 +145,7 @@ def main() -> None:
         # Requests that are all sent at once have no schedule: the step then lasts until 90% of them have ended.
         seconds = shards[0]["result"]["seconds"] or quantile((each.seconds for each in requests), 0.9)
         if not requests:
-            seconds = max(shard["result"]["elapsedSeconds"] for shard in shards)
+            seconds = max(shard["result"]["elapsed_seconds"] for shard in shards)
         print(f"The machines, in {seconds:.0f} s:\n")
         print_machines(machines, int(start), int(start) + seconds)
 

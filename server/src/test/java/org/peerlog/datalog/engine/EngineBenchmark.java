@@ -186,7 +186,7 @@ public final class EngineBenchmark implements Snapshots {
         query,
         Map.of(),
         Dates.TODAY,
-        Duration.ofSeconds(100));
+        Duration.ofSeconds(80));
   }
 
   private Runnable asking(Ask ask) {

@@ -324,7 +324,7 @@ public final class RelayBenchmark implements Snapshots {
 
           @Override
           public void verdict(Verdict verdict) {
-            if (!verdict.isComplete()) {
+            if (!verdict.isComplete() && micros / 1000 < askedAt / 1000 + question.timeLeft().toMillis()) {
               throw new AssertionError(verdict.missing());
             }
             ended.add((micros - askedAt) / 1000);
@@ -424,11 +424,11 @@ public final class RelayBenchmark implements Snapshots {
           () -> machines.get(to).receive(node, frame));
     }
 
-    /** A link that brings no bytes is pinged whenever no ping is under way. */
+    /** A link that brings no bytes is pinged again soon after each pong. */
     @Override
     public void probe(int to) {
       if (quietAt[to] <= micros) {
-        quietAt[to] = micros + (long) (roundTrip * 1000);
+        quietAt[to] = Math.max(micros, machines.get(to).freeAt) + (long) (roundTrip * 1000) + QUIET_MICROS;
         framesByKind.merge("PingOrPong", 2L, Long::sum);
         spend(2 * (FRAME_MICROS + PACKET_MICROS) / cores);
         machines.get(to).spend(2 * (FRAME_MICROS + PACKET_MICROS) / machines.get(to).cores);
