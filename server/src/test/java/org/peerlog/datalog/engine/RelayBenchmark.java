@@ -324,7 +324,8 @@ public final class RelayBenchmark implements Snapshots {
 
           @Override
           public void verdict(Verdict verdict) {
-            if (!verdict.isComplete() && micros / 1000 < askedAt / 1000 + question.timeLeft().toMillis()) {
+            if (!verdict.isComplete()
+                && micros / 1000 < askedAt / 1000 + question.timeLeft().toMillis()) {
               throw new AssertionError(verdict.missing());
             }
             ended.add((micros - askedAt) / 1000);
@@ -428,7 +429,8 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void probe(int to) {
       if (quietAt[to] <= micros) {
-        quietAt[to] = Math.max(micros, machines.get(to).freeAt) + (long) (roundTrip * 1000) + QUIET_MICROS;
+        quietAt[to] =
+            Math.max(micros, machines.get(to).freeAt) + (long) (roundTrip * 1000) + QUIET_MICROS;
         framesByKind.merge("PingOrPong", 2L, Long::sum);
         spend(2 * (FRAME_MICROS + PACKET_MICROS) / cores);
         machines.get(to).spend(2 * (FRAME_MICROS + PACKET_MICROS) / machines.get(to).cores);
