@@ -30,6 +30,8 @@ final class KeptVersions {
   /** The word that a query is over can be lost with no sign of that here. */
   private static final int REMINDER_MILLIS = 10_000;
 
+  private static final int LONGEST_REMINDER_MILLIS = 120_000;
+
   /** Has the origin say whether that query is over. */
   interface Reminder {
     void remind(int originNode, long query, long lastAttempt);
@@ -63,6 +65,7 @@ final class KeptVersions {
     /** The other node that last opened a site for it, if any has. */
     int sender = -1;
 
+    private final long madeAt;
     private int sites;
     private long lastAttempt;
 
@@ -73,9 +76,16 @@ final class KeptVersions {
     private @Nullable MemoryAccount memory;
     private TimerQueue.@Nullable Timer expiry;
 
-    private Entry(Key key, FirstVersions versions) {
+    private Entry(Key key, FirstVersions versions, long madeAt) {
+      this.madeAt = madeAt;
       this.key = key;
       this.versions = versions;
+    }
+
+    /** All night every node has an entry for every portfolio, so old ones ask less often. */
+    private long reviewAt(long now) {
+      long gap = Math.clamp((now - madeAt) / 2, REMINDER_MILLIS, LONGEST_REMINDER_MILLIS);
+      return Math.min(expiresAt, now + gap);
     }
   }
 
@@ -106,7 +116,9 @@ final class KeptVersions {
     var query = new OpenQuery(key.query, key.originNode, firstSender);
     long knownSince = forgotAt;
     return new Entry(
-        key, new FirstVersions(snapshots, query, () -> clockMillis.getAsLong() - knownSince));
+        key,
+        new FirstVersions(snapshots, query, () -> clockMillis.getAsLong() - knownSince),
+        clockMillis.getAsLong());
   }
 
   /** For a site that has closed, and has given its memory back. */
@@ -123,7 +135,7 @@ final class KeptVersions {
       return;
     }
     entry.expiry = timers.newTimer(() -> review(entry));
-    entry.expiry.runNoLaterThan(Math.min(entry.expiresAt, now + REMINDER_MILLIS));
+    entry.expiry.runNoLaterThan(entry.reviewAt(now));
     entry.memory = accounts.open(entry.key.query, asker, _ -> forgetUnlessJoined(entry));
     entry.memory.causedBy(entry.sender, entry.key.originNode);
     try {
@@ -138,7 +150,7 @@ final class KeptVersions {
     if (now >= entry.expiresAt) {
       drop(entry);
     } else if (entry.expiry != null) {
-      entry.expiry.runNoLaterThan(Math.min(entry.expiresAt, now + REMINDER_MILLIS));
+      entry.expiry.runNoLaterThan(entry.reviewAt(now));
       reminder.remind(entry.key.originNode, entry.key.query, entry.lastAttempt);
     }
   }
