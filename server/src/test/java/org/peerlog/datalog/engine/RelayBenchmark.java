@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
@@ -28,6 +29,8 @@ import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.Link;
 import org.peerlog.datalog.engine.path.PathForgeries;
@@ -61,7 +64,7 @@ import org.peerlog.supply.sweep.SweepGuard;
  * trip,jitter,loss,resend,audits", such as "100,40,10,0.5,200,600". Times are in milliseconds, and
  * the loss is a percentage. Each run asks new audits, so only the first is cold. Between runs,
  * "wait,S" lets S seconds pass and says how many loops are then known, and "forget,N" restarts node
- * N without its paths.
+ * N without its paths. "night,N" has N members ask for their portfolios as the next run begins.
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
@@ -70,19 +73,22 @@ import org.peerlog.supply.sweep.SweepGuard;
  * of the standard rules. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects}
  * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
  * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
- * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and
- * {@code -Dcertifiers=false} has no member ask one. {@code -Dslow=7,8} makes those nodes four times
- * as slow, and {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is
- * the stream of its audits, so that a run can repeat an earlier one.
+ * turn, and for ending a sleep, and {@code -Dread} for each read of facts and each row. {@code
+ * -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no
+ * member ask one. {@code -Dslow=7,8} makes those nodes four times as slow, and {@code
+ * -Dbacklog=false} has none tell of its backlog. {@code -Dkept=true} has origins keep tables. A
+ * seventh number in a run is the stream of its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
   private static final long PACKET_MICROS = Long.getLong("packet", 0);
   private static final long WAKE_MICROS = Long.getLong("wake", 0);
+  private static final long READ_MICROS = Long.getLong("read", 0);
   private static final double BYTE_MICROS = 0.03;
   private static final long VISIT_MICROS = Long.getLong("visit", 50);
   private static final double SPREAD = Double.parseDouble(System.getProperty("spread", "0"));
   private static final double BUSY_MEMORY_MICROS = 200_000;
+  private static final long QUIET_MICROS = 125_000;
   private static final int BUSIEST_ORIGINS = 6;
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
@@ -104,6 +110,8 @@ public final class RelayBenchmark implements Snapshots {
   private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
   private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
 
+  private static final boolean KEEPS_TABLES = Boolean.getBoolean("kept");
+
   /** The last frames of an audit may wait so long for company. */
   private static final long TRAILING_MICROS = 60_000_000;
 
@@ -113,6 +121,7 @@ public final class RelayBenchmark implements Snapshots {
       new PriorityQueue<>(Comparator.comparingLong(Event::micros).thenComparingLong(Event::number));
   private final List<Machine> machines = new ArrayList<>();
   private final List<Long> waits = new ArrayList<>();
+  private final List<Long> nightWaits = new ArrayList<>();
   private final Writes writes = new Writes(WORLD);
   private final List<Program> programs = new ArrayList<>();
   private final Directory directory;
@@ -121,6 +130,7 @@ public final class RelayBenchmark implements Snapshots {
   private double loss;
   private double resend;
   private int stream = Integer.getInteger("stream", 1);
+  private int portfolios;
   private long micros;
   private long made;
   private long frames;
@@ -178,6 +188,10 @@ public final class RelayBenchmark implements Snapshots {
       machines.get(Integer.parseInt(words[1])).restart();
       return "done";
     }
+    if (words[0].equals("night")) {
+      portfolios = Integer.parseInt(words[1]);
+      return "with the next run";
+    }
     Map<Hints.Event, Long> before = pathEvents();
     String result =
         words[0].equals("wait")
@@ -224,6 +238,7 @@ public final class RelayBenchmark implements Snapshots {
     frames = 0;
     framesByKind.clear();
     packets = 0;
+    bytes = 0;
     machines.forEach(each -> each.busyMicros = 0);
     long learningBefore = pathEvents().getOrDefault(Hints.Event.FRAMES, 0L);
     var audits = new Audits(WORLD, SUBJECTS, run.length > 6 ? (long) run[6] : stream++);
@@ -233,8 +248,9 @@ public final class RelayBenchmark implements Snapshots {
       due += (long) (random.nextExponential() / run[0] * 1e6);
       Ask drawn = audits.next();
       Ask ask = IS_AT_MAKER ? Ask.audit(Parts.maker(drawn.subject()), drawn.subject()) : drawn;
-      at(due, () -> ask(ask));
+      at(due, () -> ask(EngineBenchmark.read(directory, ask), waits));
     }
+    runNight();
     runWhile(() -> waits.size() < count);
     long end = micros + TRAILING_MICROS;
     at(end, () -> {});
@@ -242,7 +258,7 @@ public final class RelayBenchmark implements Snapshots {
     framesByKind.replaceAll((_, all) -> Math.round((double) all / count));
     waits.sort(null);
     long lasted = due - began;
-    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit %s, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
+    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit %s, in %d packets and %d kB, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
         .formatted(
             waits.stream().mapToLong(wait -> wait).average().orElseThrow(),
             waits.get(count / 2),
@@ -253,6 +269,7 @@ public final class RelayBenchmark implements Snapshots {
             frames / count,
             framesByKind,
             packets / 2 / count,
+            bytes / 1000 / count,
             100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
             machines.stream()
                 .sorted(Comparator.comparingLong(each -> -each.busyMicros))
@@ -271,6 +288,20 @@ public final class RelayBenchmark implements Snapshots {
                 / lasted);
   }
 
+  private void runNight() {
+    for (int i = 0; i < portfolios; i++) {
+      ask(ComputedFacts.portfolio(directory.peers().get(programs.size() - 1 - i)), nightWaits);
+    }
+    runWhile(() -> nightWaits.size() < portfolios);
+    if (portfolios > 0) {
+      System.out.printf(
+          "night: the median %d ms, the last %d ms; with the audits so far, %d MB in %s%n",
+          nightWaits.get(portfolios / 2), nightWaits.getLast(), bytes >> 20, framesByKind);
+    }
+    portfolios = 0;
+    nightWaits.clear();
+  }
+
   private void runWhile(BooleanSupplier condition) {
     while (condition.getAsBoolean() && events.poll() instanceof Event next) {
       micros = next.micros;
@@ -286,22 +317,24 @@ public final class RelayBenchmark implements Snapshots {
     return counts;
   }
 
-  private void ask(Ask ask) {
-    Question question = EngineBenchmark.read(directory, ask);
+  private void ask(Question question, List<Long> ended) {
     long askedAt = micros;
     long query = random.nextLong();
     Machine origin = machines.get(question.origin().primary());
     var listener =
         new AnswerListener() {
           @Override
-          public void rows(List<Row> rows) {}
+          public void rows(List<Row> rows) {
+            origin.spend(READ_MICROS * rows.size() / origin.cores);
+          }
 
           @Override
           public void verdict(Verdict verdict) {
-            if (!verdict.isComplete()) {
+            if (!verdict.isComplete()
+                && micros / 1000 < askedAt / 1000 + question.timeLeft().toMillis()) {
               throw new AssertionError(verdict.missing());
             }
-            waits.add((micros - askedAt) / 1000);
+            ended.add((micros - askedAt) / 1000);
           }
         };
     origin.submit(() -> origin.engine.ask(query, question, listener));
@@ -319,6 +352,8 @@ public final class RelayBenchmark implements Snapshots {
     /** Frames arrive in order, so a lost one holds up those behind it. */
     private final long[] lastArrivals;
 
+    private final long[] quietAt;
+
     // By query.
     private final Long2LongMap writtenAt = new Long2LongOpenHashMap();
     private final Long2LongMap readAt = new Long2LongOpenHashMap();
@@ -329,6 +364,9 @@ public final class RelayBenchmark implements Snapshots {
     // In this turn.
     private final IntSet writtenTo = new IntOpenHashSet();
     private final IntSet readFrom = new IntOpenHashSet();
+
+    private final KeptStore kept =
+        new KeptStore(new KeptStore.Settings(1L << 30, 1L << 29, 1, Map.of()), new MemoryFiles());
 
     private Engine engine;
     private Hints hints;
@@ -349,6 +387,7 @@ public final class RelayBenchmark implements Snapshots {
       super(() -> micros / 1000, random);
       this.node = node;
       lastArrivals = new long[nodes];
+      quietAt = new long[nodes];
       restart();
     }
 
@@ -371,6 +410,11 @@ public final class RelayBenchmark implements Snapshots {
       planTurn();
     }
 
+    @Override
+    public @Nullable KeptStore keptStore() {
+      return KEEPS_TABLES ? kept : null;
+    }
+
     void submit(Runnable event) {
       arrivals.add(event);
       planTurn();
@@ -379,6 +423,7 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void send(int to, byte[] frame) {
       frames++;
+      spendOnReads();
       new LoadNote(TELLS_BACKLOG ? (int) (waitedMicros / 1000) : 0, LoadNote.NO_NODE, 0)
           .writeTo(frame);
       framesByKind.merge(Codec.decode(frame).getClass().getSimpleName(), 1L, Long::sum);
@@ -394,8 +439,21 @@ public final class RelayBenchmark implements Snapshots {
           () -> machines.get(to).receive(node, frame));
     }
 
+    /** A link that brings no bytes is pinged again soon after each pong. */
+    @Override
+    public void probe(int to) {
+      if (quietAt[to] <= micros) {
+        quietAt[to] =
+            Math.max(micros, machines.get(to).freeAt) + (long) (roundTrip * 1000) + QUIET_MICROS;
+        framesByKind.merge("PingOrPong", 2L, Long::sum);
+        spend(2 * (FRAME_MICROS + PACKET_MICROS) / cores);
+        machines.get(to).spend(2 * (FRAME_MICROS + PACKET_MICROS) / machines.get(to).cores);
+      }
+    }
+
     private void receive(int from, byte[] frame) {
       long arrivedAt = micros;
+      quietAt[from] = micros + QUIET_MICROS;
       Runnable take =
           () -> {
             waitedMicros += (Math.max(freeAt, micros) - arrivedAt - waitedMicros) / 32;
@@ -428,7 +486,15 @@ public final class RelayBenchmark implements Snapshots {
     /** Time stands still during a slice, so this also counts the slice into the rest after it. */
     @Override
     public long workMillis() {
+      if (READ_MICROS > 0) {
+        spendOnReads();
+        return freeAt / 1000;
+      }
       return (micros + 3 * VISIT_MICROS * hints.count(Hints.Event.PROBES) / 2) / 1000;
+    }
+
+    private void spendOnReads() {
+      spend(READ_MICROS * ComputedFacts.READS.sumThenReset() / cores);
     }
 
     private long learningMicros() {
@@ -469,6 +535,7 @@ public final class RelayBenchmark implements Snapshots {
       long before = learningMicros();
       engine.work();
       spend(learningMicros() - before);
+      spendOnReads();
       isTurnPlanned = false;
       if (engine.hasWork()) {
         planTurn();

@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -37,6 +38,9 @@ public final class ChangeFeed {
   /** An event is as large as its fact, so 512 of them could take 16 MiB at each copy. */
   private static final int WHOLE_EVENT_BYTES = 128 << 10;
 
+  private static final Comparator<byte[]> BY_VERSION =
+      Comparator.comparingLong(ChangeFeed::version);
+
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
 
   /**
@@ -57,10 +61,14 @@ public final class ChangeFeed {
     private final long[] slots;
 
     /**
-     * Has three bits of one word set for each value part in the slots. It is a sixteenth of their
-     * size, and so is more often in the processor's cache.
+     * Pairs of words. The first has three bits set for each value part in the slots, and the second
+     * for those written after {@link #lastBulk}. It is an eighth of their size, and so is more
+     * often in the processor's cache.
      */
     private final long[] filter;
+
+    /** What was read since a load need not look through the slots for that load's keys. */
+    private volatile long lastBulk;
 
     /** A bit for each group whose newest version is above the base. */
     private volatile long writtenGroups;
@@ -71,7 +79,7 @@ public final class ChangeFeed {
       highestFloor = Arrays.stream(floors).max().orElseThrow();
       newest = floors.clone();
       slots = new long[slotCount];
-      filter = new long[slotCount / FEWEST_SLOTS];
+      filter = new long[2 * slotCount / FEWEST_SLOTS];
       long written = 0;
       for (int group = 0; group < floors.length; group++) {
         written |= floors[group] > base ? 1L << group : 0;
@@ -94,12 +102,14 @@ public final class ChangeFeed {
       return at;
     }
 
-    boolean mayHave(int keyHash) {
-      return (~(long) SLOTS.getOpaque(filter, wordOf(keyHash)) & bitsOf(keyHash)) == 0;
+    /** False only if no slot of that value part has a version after this one. */
+    boolean mayHave(int keyHash, long since) {
+      int word = wordOf(keyHash) + (since < lastBulk ? 0 : 1);
+      return (~(long) SLOTS.getOpaque(filter, word) & bitsOf(keyHash)) == 0;
     }
 
     private int wordOf(int keyHash) {
-      return (keyHash >>> 6) & (filter.length - 1);
+      return (keyHash >>> 5) & (filter.length - 2);
     }
 
     private static long bitsOf(int keyHash) {
@@ -130,7 +140,11 @@ public final class ChangeFeed {
       long before = writtenGroups;
       writtenGroups = before | 1L << group;
       SLOTS.setOpaque(newest, group, Math.max(newest[group], version));
-      SLOTS.setOpaque(filter, wordOf(keyHash), filter[wordOf(keyHash)] | bitsOf(keyHash));
+      int word = wordOf(keyHash);
+      SLOTS.setOpaque(filter, word, filter[word] | bitsOf(keyHash));
+      if (version > lastBulk) {
+        SLOTS.setOpaque(filter, word + 1, filter[word + 1] | bitsOf(keyHash));
+      }
       SLOTS.setOpaque(slots, at, (long) keyHash << Integer.SIZE | (version - base));
       return old == 0;
     }
@@ -147,8 +161,16 @@ public final class ChangeFeed {
     }
   }
 
-  /** Every event after one version, and perhaps some more. */
-  private record LastEvents(long after, List<byte[]> events, long bytes) {}
+  /** Every event after one version, and perhaps some more, in the order of their versions. */
+  private record LastEvents(long after, List<byte[]> events, long bytes) {
+    int firstAfter(long version) {
+      int first = events.size();
+      while (first > 0 && version(events.get(first - 1)) > version) {
+        first--;
+      }
+      return first;
+    }
+  }
 
   private final LongSupplier heapBytes;
   private volatile Table table = Table.empty(0);
@@ -192,7 +214,7 @@ public final class ChangeFeed {
     if ((long) SLOTS.getOpaque(known.newest, group) <= Math.min(one, other)) {
       return true;
     }
-    if (!known.mayHave(keyHash)) {
+    if (!known.mayHave(keyHash, Math.min(one, other))) {
       return known.floor(keyHash) <= Math.min(one, other);
     }
     // If the key is absent and the writer fills that slot meanwhile, this errs on the safe side.
@@ -207,7 +229,7 @@ public final class ChangeFeed {
     }
     Table known = table;
     long since = Math.min(one, other);
-    if (known.mayHave(valuePart)) {
+    if (known.mayHave(valuePart, since)) {
       int mask = known.slots.length - 1;
       int at = valuePart & mask;
       for (long slot; (slot = known.get(at)) != 0; at = (at + 1) & mask) {
@@ -245,11 +267,11 @@ public final class ChangeFeed {
   /** The events of the versions after one and up to another; null if some are forgotten. */
   @Nullable List<byte[]> eventsBetween(long after, long through) {
     LastEvents known = lastEvents;
-    return after < known.after()
-        ? null
-        : known.events().stream()
-            .filter(event -> version(event) > after && version(event) <= through)
-            .toList();
+    if (after < known.after()) {
+      return null;
+    }
+    int from = known.firstAfter(after);
+    return known.events().subList(from, Math.max(from, known.firstAfter(through)));
   }
 
   /** See {@link org.peerlog.datalog.store.Snapshot#leadsWrittenSince}. */
@@ -290,12 +312,16 @@ public final class ChangeFeed {
       startAt(through);
       return;
     }
-    events.forEach((index, some) -> addKeys(index, some, through));
-    if (events.values().stream().mapToLong(List::size).sum() > WHOLE_EVENTS) {
-      lastEvents = new LastEvents(through, List.of(), 0);
-    } else {
-      lastEvents = withNewEvents(events.values());
+    long count = 0;
+    for (List<byte[]> some : events.values()) {
+      count += some.size();
     }
+    boolean isBulk = count > WHOLE_EVENTS;
+    if (isBulk) {
+      table.lastBulk = through;
+    }
+    events.forEach((index, some) -> addKeys(index, some, through));
+    lastEvents = isBulk ? new LastEvents(through, List.of(), 0) : withNewEvents(events.values());
     lastVersion = through;
   }
 
@@ -305,6 +331,7 @@ public final class ChangeFeed {
       startAt(through);
       return;
     }
+    table.lastBulk = through;
     written.unlisted.stream()
         .mapToInt(ChangeFeed::groupOf)
         .distinct()
@@ -330,6 +357,7 @@ public final class ChangeFeed {
         bytes += event.length;
       }
     }
+    all.subList(lastEvents.events().size(), all.size()).sort(BY_VERSION);
     long after = lastEvents.after();
     int dropped = 0;
     for (; all.size() - dropped > WHOLE_EVENTS || bytes > WHOLE_EVENT_BYTES; dropped++) {
@@ -382,6 +410,7 @@ public final class ChangeFeed {
     Table old = table;
     int slots = Math.max(FEWEST_SLOTS, 4 * Integer.highestOneBit(keysKept));
     var next = new Table(old.base, floors, slots);
+    next.lastBulk = old.lastBulk;
     for (long slot : old.slots) {
       next.put(Table.keyHash(slot), old.version(slot));
     }
