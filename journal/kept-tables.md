@@ -47,7 +47,7 @@ The directed tests caught the rest: a garbled version, no test of the digest, a 
 
 ## Options that we rejected
 
-None of these was built. Their bytes are counted, against the 57 that a record and its call take on a first night.
+But for one, these were not built. Their bytes are counted, against the 57 that a record and its call take on a first night.
 
 | option | why not |
 |---|---|
@@ -58,11 +58,12 @@ None of these was built. Their bytes are counted, against the 57 that a record a
 | Subscriptions | Answers would rest on state that must survive failover and restores |
 | A second `ExpansionCache` as the table | No new code, but about 75 bytes a row, and a version can't be moved on in place |
 | Sending a changed record with its "no" | It saves a round trip, but gives away records that the query may not need |
+| A new format of the disclosure log (built, and taken out) | A node that goes back to 0.3.0 would show a gap. The counts now follow a block's lines, where that release does not look |
 | A table on the heap | The heap's budgets already add up to 87% of it |
 
 ## What we got wrong
 
-- **Buckets of eight rows** took four cache lines for each lookup, and a third of a check's time went to fetching them. Linear probing fetches two.
+- **Buckets of eight rows** took four cache lines for each lookup, and over a quarter of a check's time went to fetching them. Linear probing fetches two.
 - **Names were first sent as they are,** but for a shared prefix. That was 11.4 bytes a record, or 19.8% of a first night, before any frame's own bytes. We had compared it with replies that were not compressed.
 - **Only long walks noted their tokens at first.** But a portfolio's first and last visits are not long. Now any visit notes a record that it has had to work out, which costs little beside that.
 

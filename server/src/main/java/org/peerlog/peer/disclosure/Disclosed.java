@@ -22,7 +22,12 @@ public sealed interface Disclosed {
       long bindings,
       long tuples,
       long confirmed)
-      implements Disclosed {}
+      implements Disclosed {
+    Entry withConfirmed(long count) {
+      return new Entry(
+          timeMillis, query, version, caller, origin, asker, relation, bindings, tuples, count);
+    }
+  }
 
   /**
    * Entries that a failing disk or a crash cost. The log says so, rather than look whole.

@@ -15,20 +15,21 @@ import org.peerlog.datalog.value.ByteWriter;
  * spelled out only the first time that a block uses it. Not thread-safe.
  *
  * <p>The header holds a format, the body's length, the number of lines, the start time and a
- * checksum of all the rest.
+ * checksum of all the rest. After its lines, the body has the place and the count of each entry
+ * with confirmations. A release that knows none reads the lines and stops.
  */
 final class DisclosureBlock {
   static final int HEADER_BYTES = 1 + 4 + 4 + 8 + 4;
   private static final int CHECKSUM_AT = HEADER_BYTES - 4;
-  private static final byte FORMAT = 4;
-  private static final byte FIRST_WITH_VERSIONS = 3;
-  private static final byte FIRST_WITH_CONFIRMED = 4;
+  private static final byte FORMAT = 3;
 
-  /** Its entries have no caller. */
+  /** Its entries have no caller. Neither they nor those of format 2 have a version. */
   private static final byte OLDEST_FORMAT = 1;
 
   private final long startMillis;
   private final ByteWriter body = new ByteWriter(256);
+
+  private final ByteWriter confirmations = new ByteWriter(0);
 
   /** This kind of map stays fast if a member chooses askers' names that collide. */
   private final Map<Object, Integer> names = new HashMap<>();
@@ -45,15 +46,21 @@ final class DisclosureBlock {
     putName(disclosure.origin().name());
     putName(disclosure.asker());
     putName(disclosure.relation());
-    body.putVarint(disclosure.bindings())
-        .putVarint(disclosure.tuples())
-        .putVarint(disclosure.confirmed());
+    body.putVarint(disclosure.bindings()).putVarint(disclosure.tuples());
+    noteConfirmed(disclosure.confirmed());
   }
 
   void add(Disclosed.Entry entry) {
     begin(entry.timeMillis(), entry.query(), entry.version());
     List.of(entry.caller(), entry.origin(), entry.asker(), entry.relation()).forEach(this::putName);
-    body.putVarint(entry.bindings()).putVarint(entry.tuples()).putVarint(entry.confirmed());
+    body.putVarint(entry.bindings()).putVarint(entry.tuples());
+    noteConfirmed(entry.confirmed());
+  }
+
+  private void noteConfirmed(long count) {
+    if (count > 0) {
+      confirmations.putVarint(lines - 1).putVarint(count);
+    }
   }
 
   private void begin(long timeMillis, long query, long version) {
@@ -68,14 +75,14 @@ final class DisclosureBlock {
   }
 
   int bytes() {
-    return body.size();
+    return body.size() + confirmations.size();
   }
 
   ByteBuffer seal() {
-    var block = ByteBuffer.allocate(HEADER_BYTES + body.size());
-    block.put(FORMAT).putInt(body.size()).putInt(lines).putLong(startMillis).putInt(0);
-    block.put(body.array(), 0, body.size());
-    return block.putInt(CHECKSUM_AT, checksum(block.array(), 0, body.size())).flip();
+    var block = ByteBuffer.allocate(HEADER_BYTES + bytes());
+    block.put(FORMAT).putInt(bytes()).putInt(lines).putLong(startMillis).putInt(0);
+    block.put(body.array(), 0, body.size()).put(confirmations.array(), 0, confirmations.size());
+    return block.putInt(CHECKSUM_AT, checksum(block.array(), 0, bytes())).flip();
   }
 
   private void putName(Object name) {
@@ -101,14 +108,18 @@ final class DisclosureBlock {
                 : new Disclosed.Entry(
                     startMillis + time - 1,
                     in.getLong(),
-                    file[at] < FIRST_WITH_VERSIONS ? 0 : in.getVarint(),
+                    file[at] < FORMAT ? 0 : in.getVarint(),
                     file[at] == OLDEST_FORMAT ? "" : getName(in, names),
                     getName(in, names),
                     getName(in, names),
                     getName(in, names),
                     in.getVarint(),
                     in.getVarint(),
-                    file[at] < FIRST_WITH_CONFIRMED ? 0 : in.getVarint()));
+                    /* confirmed= */ 0));
+      }
+      while (in.remaining() > 0) {
+        int place = in.getInt(lines - 1);
+        decoded.set(place, ((Disclosed.Entry) decoded.get(place)).withConfirmed(in.getVarint()));
       }
       return decoded;
     }
