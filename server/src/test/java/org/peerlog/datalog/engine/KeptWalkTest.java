@@ -79,7 +79,9 @@ class KeptWalkTest {
     long confirming = peers.asAuditor(AUDIT).verdict().stats().bytes();
     store.retain(_ -> false, _ -> false);
 
-    assertThat(confirming).isPositive().isLessThan(peers.asAuditor(AUDIT).verdict().stats().bytes());
+    assertThat(confirming)
+        .isPositive()
+        .isLessThan(peers.asAuditor(AUDIT).verdict().stats().bytes());
   }
 
   @Test

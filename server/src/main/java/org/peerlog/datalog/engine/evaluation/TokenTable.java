@@ -90,7 +90,7 @@ final class TokenTable {
   }
 
   private Segment segmentOf(long hash) {
-    return segments[(int) ((hash >>> Integer.SIZE) * segments.length >>> Integer.SIZE)];
+    return segments[(int) (((hash >>> Integer.SIZE) * segments.length) >>> Integer.SIZE)];
   }
 
   private static int keyOf(long hash) {
@@ -102,7 +102,8 @@ final class TokenTable {
   }
 
   private static int placeOf(int key, LongBuffer rows) {
-    return (int) (Integer.toUnsignedLong(key) * (rows.capacity() / LONGS) >>> Integer.SIZE) * LONGS;
+    return (int) ((Integer.toUnsignedLong(key) * (rows.capacity() / LONGS)) >>> Integer.SIZE)
+        * LONGS;
   }
 
   private static int after(int at, LongBuffer rows) {
@@ -133,10 +134,10 @@ final class TokenTable {
         return false;
       }
       long rest = all.get(at + REST);
-      all.put(at + REST, rest & ~LAST_USE | use(isLong));
+      all.put(at + REST, (rest & ~LAST_USE) | use(isLong));
       found.tokenHigh = all.get(at + TOKEN_HIGH);
       found.tokenLow = all.get(at + TOKEN_LOW);
-      found.version = (rest & 0xFF00) << 24 | all.get(at + KEY) & 0xFFFF_FFFFL;
+      found.version = (rest & 0xFF00) << 24 | (all.get(at + KEY) & 0xFFFF_FFFFL);
       found.firstDay = (int) (rest >>> 48);
       found.lastDay = (int) (rest >>> 32) & 0xFFFF;
       found.summary = (int) (rest >>> 16) & 0xFFFF;
@@ -156,13 +157,13 @@ final class TokenTable {
         return;
       }
       added += isNew ? 1 : 0;
-      all.put(at + KEY, (long) key << Integer.SIZE | entry.version & 0xFFFF_FFFFL);
+      all.put(at + KEY, (long) key << Integer.SIZE | (entry.version & 0xFFFF_FFFFL));
       all.put(
           at + REST,
           (long) entry.firstDay << 48
               | (long) entry.lastDay << 32
               | (long) entry.summary << 16
-              | entry.version >>> 24 & 0xFF00
+              | ((entry.version >>> 24) & 0xFF00)
               | wasLong
               | use(isLong));
       all.put(at + TOKEN_HIGH, entry.tokenHigh);
@@ -171,7 +172,7 @@ final class TokenTable {
 
     /** Its clock ticks about eight times while as many rows are added as it can hold. */
     private long use(boolean isLong) {
-      return (isLong ? IS_LONG : 0) | added >>> tickBits & LAST_USE;
+      return (isLong ? IS_LONG : 0) | ((added >>> tickBits) & LAST_USE);
     }
 
     private int leastWanted(int key, LongBuffer all) {
@@ -179,7 +180,8 @@ final class TokenTable {
       long highest = -1;
       int at = placeOf(key, all);
       for (int i = 0; i < WINDOW_ROWS; i++, at = after(at, all)) {
-        long rank = ~all.get(at + REST) & IS_LONG | (use(false) - all.get(at + REST)) & LAST_USE;
+        long rank =
+            (~all.get(at + REST) & IS_LONG) | ((use(false) - all.get(at + REST)) & LAST_USE);
         if (rank > highest) {
           highest = rank;
           worst = at;

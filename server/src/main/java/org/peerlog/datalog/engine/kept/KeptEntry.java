@@ -5,8 +5,8 @@ import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 
 /**
- * One record in a segment: its key, its <i>giver</i> (the peer whose subgoal it is), its length, and its bytes. An instance is a cursor
- * over a run of entries, which may be damaged.
+ * One record in a segment: its key, its <i>giver</i> (the peer whose subgoal it is), its length,
+ * and its bytes. An instance is a cursor over a run of entries, which may be damaged.
  */
 final class KeptEntry {
   static final int HEAD_BYTES = Long.BYTES + 2 * Integer.BYTES;

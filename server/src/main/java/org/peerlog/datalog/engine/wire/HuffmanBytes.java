@@ -9,8 +9,8 @@ import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Bytes at the end of a field, in Huffman's code if that pays. Part numbers seldom repeat, so LZ4
- * gains nothing on them, but they use few characters.
+ * Bytes at the end of a field, in Huffman's code if that pays. Names seldom repeat, so LZ4 gains
+ * nothing on them, but they use few characters.
  *
  * <p>Invariant: they take at most eight times the bytes that brought them.
  */

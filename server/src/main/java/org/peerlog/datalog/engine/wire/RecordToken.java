@@ -5,7 +5,7 @@ import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.Row;
 
 /**
- * Names the bytes of one whole record: 128 bits of SHA-256 of its binding and itself. The maker and
+ * Names the bytes of one whole record: 128 bits of SHA-256 of its binding and itself. Its peer and
  * the origin each work it out, so it never travels, and is the same at every copy and for ever.
  */
 public record RecordToken(long high, long low) {
