@@ -1,11 +1,8 @@
 # B917: with no product.csv, a portfolio of small products ends with `limit`
 
-- Status: open
+- Status: mended
 - Promises: P144, P145
 - Tests: stress/portfolio_of_very_many_products_ends_with_limit.py
-- Kind: operations
-- Symptom: A portfolio needs memory for its whole catalogue. On a heap of 512 MiB it ends with `limit` at 400,000 products. With no product.csv, each assembly that contains another counts too.
-- Workaround: List your products in product.csv, or give the node a larger heap.
 
 ## How it showed
 
@@ -23,7 +20,10 @@ That alone would not be enough, by a reading of the code: ranges are cut at prod
 
 The case above: see [B1643](B1643-catalogue-climbs-from-every-assembly.md).
 
-## What is left
+Ranges are gone, and the parts [page to disk](../paged-tables.md). The catalogue is still derived in the general tables, where two things stayed on the heap, about 350 bytes for each product.
 
-Ranges are gone, and the parts [page to disk](../paged-tables.md). But the catalogue is derived in the general tables, where each product has tasks and subscriptions on the heap.
-So the 400,000 listed products still end with `limit`. A fix must take the roots into the walk as they are read, a batch at a time. That was not tried.
+- A scan ran to its end before any of the tasks that it made. Now it goes to the back of a long agenda, so there are seldom over 30,000 tasks.
+- A binding whose answers were all known kept its subscription. Now it keeps 8 bytes, and its answers lie in pages.
+
+On heaps of 512 MiB, 400,000 products then passed `portfolio` (listed or not), `portfolio-expiring` and `where-used`, in 9 to 20 s on a shared machine.
+Fusing each root into the walk would be cheaper still. It was not tried, since a query's own text may not make open calls.

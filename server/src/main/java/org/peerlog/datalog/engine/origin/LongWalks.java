@@ -2,7 +2,7 @@ package org.peerlog.datalog.engine.origin;
 
 /**
  * Bounds the calls that all of one engine's long walks have out. Their replies share its links and
- * its worker with those of audits, which would otherwise wait behind tens of megabytes. See
+ * its worker with those of small queries, which would otherwise wait behind tens of megabytes. See
  * journal/first-night.md.
  */
 final class LongWalks {
@@ -11,7 +11,7 @@ final class LongWalks {
 
   private static final long LEAST_PATIENCE_MILLIS = 1000;
 
-  /** A deep bill needs about twice so many rounds, each of which may wait that long. */
+  /** A deep graph needs about twice so many rounds, each of which may wait that long. */
   private static final int ROUNDS_LEFT = 32;
 
   private static final int AGE_PER_PROBE_GAP = 32;

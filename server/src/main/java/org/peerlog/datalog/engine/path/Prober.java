@@ -58,7 +58,7 @@ final class Prober {
   /** A probe gains nothing by haste, so its frames are few and large. */
   private static final long LONGEST_WAIT_MILLIS = 4000;
 
-  /** Each visit of a long walk makes it night for so long. One portfolio barely does. */
+  /** Each visit of a long walk makes it night for so long. One such walk barely does. */
   private static final long NIGHT_MILLIS_PER_VISIT = 200;
 
   private static final long LONGEST_NIGHT_MILLIS = 30_000;

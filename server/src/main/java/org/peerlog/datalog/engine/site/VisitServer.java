@@ -34,7 +34,7 @@ public final class VisitServer implements SlicedWork {
   private static final int VISIT_BYTES = 256;
   private static final int RECENT_VISITS = 16;
 
-  /** A long walk's records are mostly on disk, and an audit that comes waits for the slice. */
+  /** A long walk's records are mostly on disk, and a query that comes waits for the slice. */
   private static final int LONG_SLICE_DIVISOR = 8;
 
   /** A long walk's paths are begun afresh once they hold so much. */

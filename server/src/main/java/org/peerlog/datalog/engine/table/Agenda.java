@@ -25,6 +25,13 @@ import org.peerlog.datalog.memory.MemoryAccount;
 public final class Agenda {
   private static final long TASK_BYTES = 96;
   private static final int MOST_TASKS_RESERVED_AHEAD = 1 << 14;
+
+  /** Among so many tasks, a loop that makes more waits for them, since tasks can't lie on disk. */
+  private static final int MANY_TASKS = 1 << 14;
+
+  /** But only if one turn of it has made so many, since a loop that waits holds memory too. */
+  private static final int MANY_NEW_TASKS = 64;
+
   private static final int NOBODY = -1;
 
   private final Workspace workspace;
@@ -222,8 +229,15 @@ public final class Agenda {
     workFor(task.share());
     spent++;
     isInTask = true;
+    int readyBefore = ready.size();
+    int waitingBefore = waiting.size();
     task.run();
     isInTask = false;
+    if (ready.size() > readyBefore
+        && waiting.size() > Math.max(waitingBefore + MANY_NEW_TASKS, MANY_TASKS)) {
+      waiting.addAll(ready);
+      ready.clear();
+    }
   }
 
   void add(Task task) {

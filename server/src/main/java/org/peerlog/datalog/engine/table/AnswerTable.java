@@ -22,12 +22,16 @@ import org.peerlog.datalog.value.Row;
 public final class AnswerTable extends GoalTable {
   private static final int CHEAP_FUEL = 128;
   private static final int SUBSCRIPTION_BYTES = 160;
+  private static final int SLOT_BYTES = 8;
 
   /** Made when first needed, since most tables never keep a binding. */
   private @Nullable Contents contents;
 
+  /**
+   * @param subgoals by binding; null for one that has all its answers, which lie in pages
+   */
   private record Contents(
-      RowSet bindings, List<TabledSubgoal> subgoals, RowSet answers, Chains answersBySubgoal) {}
+      RowSet bindings, List<@Nullable TabledSubgoal> subgoals, RowSet answers, Chains answersBySubgoal) {}
 
   public AnswerTable(TableContext context, Evaluator evaluator, LongList negated) {
     super(context, evaluator, negated);
@@ -38,7 +42,9 @@ public final class AnswerTable extends GoalTable {
     if (contents != null) {
       int known = contents.bindings.find(0, binding);
       if (known >= 0) {
-        return contents.subgoals.get(known).subscribe(caller);
+        return contents.subgoals.get(known) instanceof TabledSubgoal open
+            ? open.subscribe(caller)
+            : replayAll(contents, known, caller);
       }
     }
     if (!(expand(binding, hash) instanceof Expansion expansion)) {
@@ -58,8 +64,33 @@ public final class AnswerTable extends GoalTable {
     contents.subgoals.add(subgoal);
     subgoal.subscribe(caller);
     apply(expansion, subgoal);
-    subgoal.outcome = Outcome.of(expansion);
-    return subgoal.outcome;
+    if (expansion.isFinal()) {
+      contents.subgoals.set(subgoal.binding, null);
+      context.memory.release((long) SUBSCRIPTION_BYTES * subgoal.subscribers.size() - SLOT_BYTES);
+    }
+    return Outcome.of(expansion);
+  }
+
+  private Outcome replayAll(Contents table, int binding, Subgoal subscriber) {
+    int newest = table.answersBySubgoal.newest(binding);
+    if (newest == Chains.END) {
+      return Outcome.EMPTY;
+    }
+    return replay(table, subscriber, newest) ? Outcome.COMPLETE : Outcome.OPEN;
+  }
+
+  /** Gives this answer and all older ones. Returns false if some are left for later. */
+  private boolean replay(Contents table, Subgoal subscriber, int newest) {
+    for (int answer = newest; answer != Chains.END; answer = table.answersBySubgoal.older(answer)) {
+      if (answer != newest && !context.agenda.hasFuel()) {
+        int next = answer;
+        context.agenda.add(level, () -> replay(table, subscriber, next));
+        return false;
+      }
+      context.agenda.spend(1);
+      subscriber.answer(table.answers.row(answer));
+    }
+    return true;
   }
 
   private boolean isNotWorthKeeping(Expansion expansion) {
@@ -72,7 +103,6 @@ public final class AnswerTable extends GoalTable {
     private final Contents table;
     private final int binding;
     private final List<Subgoal> subscribers = new ArrayList<>(1);
-    private Outcome outcome = Outcome.OPEN;
 
     TabledSubgoal(Contents table, int binding) {
       super(AnswerTable.this);
@@ -97,27 +127,10 @@ public final class AnswerTable extends GoalTable {
     }
 
     Outcome subscribe(Subgoal subscriber) {
-      if (outcome == Outcome.OPEN) {
-        context.memory.reserve(SUBSCRIPTION_BYTES);
-        subscribers.add(subscriber);
-      }
-      return replay(subscriber, table.answersBySubgoal.newest(binding)) ? outcome : Outcome.OPEN;
-    }
-
-    /** Gives this answer and all older ones. Returns false if some are left for later. */
-    private boolean replay(Subgoal subscriber, int newest) {
-      for (int answer = newest;
-          answer != Chains.END;
-          answer = table.answersBySubgoal.older(answer)) {
-        if (answer != newest && !context.agenda.hasFuel()) {
-          int next = answer;
-          context.agenda.add(level, () -> replay(subscriber, next));
-          return false;
-        }
-        context.agenda.spend(1);
-        subscriber.answer(table.answers.row(answer));
-      }
-      return true;
+      context.memory.reserve(SUBSCRIPTION_BYTES);
+      subscribers.add(subscriber);
+      var _ = replayAll(table, binding, subscriber);
+      return Outcome.OPEN;
     }
   }
 }
