@@ -31,7 +31,10 @@ public final class AnswerTable extends GoalTable {
    * @param subgoals by binding; null for one that has all its answers, which lie in pages
    */
   private record Contents(
-      RowSet bindings, List<@Nullable TabledSubgoal> subgoals, RowSet answers, Chains answersBySubgoal) {}
+      RowSet bindings,
+      List<@Nullable TabledSubgoal> subgoals,
+      RowSet answers,
+      Chains answersBySubgoal) {}
 
   public AnswerTable(TableContext context, Evaluator evaluator, LongList negated) {
     super(context, evaluator, negated);

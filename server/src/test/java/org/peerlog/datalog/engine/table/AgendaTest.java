@@ -18,6 +18,7 @@ class AgendaTest {
           () -> 0);
 
   private long looks;
+  private int made;
   private int done;
 
   @Test
@@ -38,6 +39,28 @@ class AgendaTest {
 
     assertThat(done).isEqualTo(TASKS);
     assertThat(looks).isLessThan(10L * TASKS);
+  }
+
+  @Test
+  void aScanWaitsForTheTasksThatItHasMade() {
+    agenda.add(0, () -> scan(0));
+    agenda.add(0, () -> scan(0));
+    agenda.refuel(Integer.MAX_VALUE);
+    while (!agenda.isEmpty()) {
+      agenda.runNext();
+      assertThat(made - done).isLessThan(TASKS);
+    }
+
+    assertThat(done).isEqualTo(2 * 100 * 1000);
+  }
+
+  private void scan(int page) {
+    for (int row = 0; row < 1000; row++, made++) {
+      agenda.add(0, () -> done++);
+    }
+    if (page < 99) {
+      agenda.addFirst(0, () -> scan(page + 1));
+    }
   }
 
   private void loopForever() {
