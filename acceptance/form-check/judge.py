@@ -1,0 +1,102 @@
+"""Compares one answer with the model's."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from model import CERTIFIER, Model, Part, Row, closure, key
+
+Json = dict[str, Any]
+
+
+def difference(what: str, got: Iterable[Any], wanted: Iterable[Any]) -> list[str]:
+    got, wanted = set(got), set(wanted)
+    return [f"{what} {label} {sorted(rows)[:4]} ({len(rows)})" for label, rows in [("LACKS", wanted - got), ("has too many:", got - wanted)] if rows]
+
+
+def subjects(model: Model, request: Json) -> set[str]:
+    return {request["parameters"]["part"]} if "part" in request["parameters"] else model.products()
+
+
+def starts(model: Model, request: Json) -> set[tuple[str, str, str]]:
+    if "part" not in request["parameters"]:
+        return model.starts()
+    start = (request["parameters"]["part"], key(request["parameters"]["lot"]))
+    return {each for each in model.starts() if each[:2] == start} or {(*start, "")}
+
+
+def needed(model: Model, request: Json) -> set[str]:
+    """The peers without which the answer can't be complete."""
+    if request["form"] in ("recalls", "screen"):
+        lots = starts(model, request) if request["form"] == "recalls" else {(each, "*", "") for each in subjects(model, request)}
+        return {model.asker} | {lot.holder for start in lots for lot in model.contained(*start[:2])}
+    return {model.asker} | {member for _, member in closure([(each, model.asker) for each in subjects(model, request)], model.inside)}
+
+
+def faults(model: Model, request: Json, answer: Json) -> list[str]:
+    rows = [dict(zip(answer["columns"], row, strict=True)) for row in answer["rows"]]
+    peers = needed(model, request)
+    missing = {each for each in peers if not model.readable(each)}
+    found = difference("missing", (each["peer"] for each in answer["missing"]), missing)
+    found += difference("versions", set(answer["versions"]) - missing - {CERTIFIER}, peers - missing)
+    if (answer["status"] == "complete") == bool(missing):
+        found.append(f"the status is {answer['status']}")
+    if len(set(map(str, rows))) < len(rows):
+        found.append("a row is repeated")
+    if (answer["findings"] == 0) == any(row["Result"] not in ("pass", "accepted") for row in rows):
+        found.append(f"findings is {answer['findings']}")
+    return found + FORMS[request["form"]](model, request, rows, answer)
+
+
+def unsettled(model: Model, rows: list[Json]) -> set[Part]:
+    """An incomplete audit may doubt a part until it has seen something raw inside it."""
+    doubted = {(row["Part"], row["Maker"]) for row in rows if (row["Result"], row["Settled"]) == ("finding", "no")}
+    return set(filter(model.in_doubt, doubted))
+
+
+def upstream(model: Model, request: Json, rows: list[Json], answer: Json) -> list[str]:
+    wanted = model.upstream(request["parameters"]["part"])
+    wanted |= dict.fromkeys(unsettled(model, rows), "finding")
+    found = difference("rows", (((row["Part"], row["Maker"]), row["Result"]) for row in rows), wanted.items())
+    return found + difference("counts", [(len(rows), answer["findings"])], [(len(wanted), list(wanted.values()).count("finding"))])
+
+
+def portfolio(model: Model, _request: Json, rows: list[Json], _answer: Json) -> list[str]:
+    """A part from several non-members has a row for each, of which the worst counts."""
+    got: dict[Row, str] = {}
+    for row in sorted(rows, key=lambda row: row["Result"]):
+        got |= {(product, row["Part"], row["Maker"]): row["Result"] for product in row["Products"].split(", ")}
+    wanted = {(product, *part): result for product in model.products() for part, result in model.upstream(product).items() if result != "pass"}
+    doubted = unsettled(model, rows)
+    return difference("rows", got.items(), (wanted | {each: result for each, result in got.items() if each[1:] in doubted}).items())
+
+
+def products(model: Model, _request: Json, rows: list[Json], _answer: Json) -> list[str]:
+    found = difference("products", (row["Product"] for row in rows), model.products())
+    for row in rows:
+        audit = model.upstream(row["Product"])
+        waits = {member for _, member in audit if not model.readable(member)}
+        most = sum(result == "finding" and member not in model.unread for (_, member), result in audit.items())
+        named = set(filter(None, row["WaitingFor"].split(", ")))
+        asks_certifier = any(model.readable(member) and model.members[member].habits & {"certifier", "bans"} for _, member in audit)
+        if named != waits and not (asks_certifier and named > waits):
+            found.append(f"{row} should wait for {waits}")
+        elif (row["Result"], row["Findings"]) != ("fail" if most else "unknown" if waits else "pass", most):
+            found.append(f"{row} should have {most} findings")
+    return found
+
+
+def recalls(model: Model, request: Json, rows: list[Json], _answer: Json) -> list[str]:
+    def seen(row: Json) -> Row:
+        notice = ("", "", "") if row["Status"] == "unknown" else (key(row["PartLot"]), row["Notice"], row["Issuer"])
+        return (row["Product"], key(row["Lot"]), row["Customer"], row["Part"], row["Maker"], *notice, row["Status"])
+
+    return difference("rows", map(seen, rows), model.recalls(starts(model, request)))
+
+
+def screen(model: Model, request: Json, rows: list[Json], answer: Json) -> list[str]:
+    wanted, values = model.screen(request["parameters"]["topic"], subjects(model, request))
+    got = {(product, row["Part"], row["Maker"], key(row["Value"]), row["List"], row["Status"]) for row in rows for product in row["Products"].split(", ")}
+    return difference("rows", got, wanted) + difference("values", ((key(value), count) for value, count in answer["values"].items()), values.items())
+
+
+FORMS = {"upstream": upstream, "portfolio": portfolio, "products": products, "recalls": recalls, "screen": screen}

@@ -1,0 +1,233 @@
+"""What the forms must answer, worked out from every member's facts in one place. It was written from the interface, and shares nothing with the server."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from functools import cache
+from typing import Any, NamedTuple, TypeVar
+
+T = TypeVar("T")
+Row = tuple[Any, ...]
+Part = tuple[str, str]
+"""A part's number, and the member that answers for it."""
+
+CERTIFIER = "certifier"
+AS9100 = frozenset({"AS9100", "EN 9100", "JIS Q 9100"})
+
+
+@dataclass(frozen=True)
+class Member:
+    """One version of one peer. `habits` names what its rules add to the standard ones."""
+
+    facts: Mapping[str, frozenset[Row]] = field(default_factory=dict)
+    habits: frozenset[str] = frozenset()
+
+
+class Lot(NamedTuple):
+    part: str
+    maker: str
+    """As the buyer's bill names it."""
+    holder: str
+    """The member that has its bill: the maker, or a non-member's buyer."""
+    lot: str
+    buyer: str
+
+
+def key(text: str) -> str:
+    return text.strip().upper()
+
+
+def closure(starts: Iterable[T], children: Callable[[T], Iterable[T]]) -> set[T]:
+    seen = set(starts)
+    todo = list(seen)
+    while todo:
+        for child in children(todo.pop()):
+            if child not in seen:
+                seen.add(child)
+                todo.append(child)
+    return seen
+
+
+class Model:
+    """The consortium as `asker` sees it on one day. `unread` are the members that can't answer it."""
+
+    def __init__(self, members: Mapping[str, Member], asker: str, today: str, unread: set[str]) -> None:
+        self.members, self.asker, self.today, self.unread = members, asker, today, unread
+        self.index: dict[tuple[str, str], dict[Any, list[Row]]] = {}
+        self.only_loops = cache(self._only_loops)
+        self.inside = cache(self._inside)
+
+    def rows(self, member: str, relation: str) -> frozenset[Row]:
+        return self.members[member].facts.get(relation, frozenset())
+
+    def about(self, member: str, relation: str, first: str) -> list[Row]:
+        if (member, relation) not in self.index:
+            self.index[member, relation] = defaultdict(list)
+            for row in self.rows(member, relation):
+                self.index[member, relation][row[0]].append(row)
+        return self.index[member, relation].get(first, [])
+
+    def has(self, member: str, habit: str) -> bool:
+        return habit in self.members[member].habits
+
+    def readable(self, member: str) -> bool:
+        return member in self.members and member not in self.unread
+
+    def holder(self, buyer: str, supplier: str) -> str:
+        return buyer if self.about(buyer, "outside", supplier) else supplier
+
+    def lines(self, part: Part) -> set[tuple[str, str]]:
+        number, member = part
+        if not self.readable(member):
+            return set()
+        kits = self.about(member, "kit", number) if self.has(member, "kits") else []
+        return {(row[1], row[2]) for row in self.about(member, "bom", number) + kits}
+
+    def _inside(self, part: Part) -> set[Part]:
+        return {(number, self.holder(part[1], supplier)) for number, supplier in self.lines(part)}
+
+    def products(self) -> set[str]:
+        return {row[0] for row in self.rows(self.asker, "product")}
+
+    def non_members(self, part: Part) -> set[str]:
+        """Those from which the member buys that number."""
+        return {row[2] for row in self.rows(part[1], "bom") if row[1] == part[0] and self.about(part[1], "outside", row[2])}
+
+    def is_raw(self, part: Part) -> bool:
+        return bool(self.about(part[1], "raw", part[0]))
+
+    def has_bill(self, part: Part) -> bool:
+        return bool(self.lines(part) - {part})
+
+    def _only_loops(self, part: Part) -> bool:
+        return all(self.has_bill(each) and not self.is_raw(each) for each in closure([part], self.inside))
+
+    def in_doubt(self, part: Part) -> bool:
+        """Whether its bill leads to a member that can't be read, and to no other end."""
+        below = closure([part], self.inside)
+        read = {each for each in below if self.readable(each[1])}
+        return read != below and not any(map(self.is_raw, read))
+
+    def contents_unknown(self, part: Part, product: str) -> bool:
+        """A loop is found in the parts that are inside the product, and not in the product too."""
+        if not self.readable(part[1]):
+            return True
+        return not self.is_raw(part) and (not self.has_bill(part) or self.only_loops(part) and part != (product, self.asker))
+
+    # The audit.
+
+    def accepted(self, member: str) -> frozenset[str]:
+        return AS9100 | {row[0] for row in self.rows(member, "standard")}
+
+    def revocations(self, part: Part) -> list[Row]:
+        return [row for row in self.about(part[1], "revoked", part[0]) if row[2] <= self.today]
+
+    def site_standards(self, part: Part, holder: str) -> set[str]:
+        if self.revocations(part):
+            return set()
+        return {row[1] for row in self.about(part[1], "site_certificate", holder) if row[4] <= self.today <= row[5]}
+
+    def standards_held(self, part: Part) -> set[str]:
+        number, member = part
+        held = self.site_standards(part, member)
+        for _, standard, expires, issued in self.about(member, "certificate", number):
+            ended = any(day >= issued and (other == standard or {other, standard} <= AS9100) for _, other, day in self.revocations(part))
+            if issued <= self.today <= expires and not ended:
+                held.add(standard)
+        if self.has(member, "certifier"):
+            held |= {row[2] for row in self.about(CERTIFIER, "issued", member) if row[1] == number and row[3] <= self.today <= row[4]}
+        return held
+
+    def is_revoked(self, part: Part) -> bool:
+        later = [row[3] for row in self.about(part[1], "certificate", part[0]) if row[1] in self.accepted(part[1]) and row[3] <= min(self.today, row[2])]
+        return any(all(issued <= day for issued in later) for _, _, day in self.revocations(part))
+
+    def vetoed(self, part: Part) -> bool:
+        number, member = part
+        if self.has(member, "blocks") and any(day <= self.today for _, day in self.about(member, "blocked", number)):
+            return True
+        return self.has(member, "bans") and (member, number) in self.rows(CERTIFIER, "banned")
+
+    def result(self, part: Part, product: str) -> str:
+        if not self.readable(part[1]):
+            return "finding"
+        unknown, suppliers = self.contents_unknown(part, product), self.non_members(part)
+        held = self.standards_held(part)
+        certified = self.about(part[1], "part", part[0]) and held & self.accepted(part[1]) and not self.vetoed(part)
+        if not suppliers and certified and held & self.accepted(self.asker) and not unknown:
+            return "pass"
+        if self.is_revoked(part) and not (certified and not suppliers) or unknown and (not suppliers or self.has_bill(part)):
+            return "finding"
+        waived = {row[1] for row in self.about(self.asker, "waiver", part[0]) if row[4] >= self.today and row[5] in ("", product)}
+        if part[1] in waived:
+            return "accepted"
+        closed = [each in waived or self.site_standards(part, each) & self.accepted(self.asker) for each in suppliers]
+        return "accepted" if closed and all(closed) else "finding"
+
+    def upstream(self, product: str) -> dict[Part, str]:
+        return {part: self.result(part, product) for part in closure([(product, self.asker)], self.inside)}
+
+    # Recalls and screening.
+
+    def contents(self, lot: Lot) -> set[Lot]:
+        if not self.readable(lot.holder):
+            return set()
+        recorded = self.about(lot.holder, "lot_input", lot.part)
+        inputs = {(row[2], row[3], key(row[4])) for row in recorded if key(row[1]) == lot.lot}
+        if not inputs:
+            inputs = {(row[2], row[3], "*") for row in recorded}
+        inputs |= {(*line, "*") for line in self.lines((lot.part, lot.holder)) - {each[:2] for each in inputs}}
+        return {Lot(part, maker, self.holder(lot.holder, maker), each, lot.holder) for part, maker, each in inputs}
+
+    def contained(self, product: str, lot: str) -> set[Lot]:
+        return closure([Lot(product, self.asker, self.asker, key(lot), self.asker)], self.contents)
+
+    def untraceable(self, lot: Lot, product: str) -> bool:
+        return self.contents_unknown((lot.part, lot.holder), product) or self.has(lot.holder, "old")
+
+    def starts(self) -> set[tuple[str, str, str]]:
+        shipped = {(part, key(lot), customer) for part, lot, customer, _ in self.rows(self.asker, "shipment")}
+        made = {(row[0], key(row[1])) for row in self.rows(self.asker, "lot_input") if row[0] in self.products()}
+        unshipped = {(product, "*") for product in self.products() - {each[0] for each in shipped}}
+        return shipped | {(*each, "") for each in (made | unshipped) - {each[:2] for each in shipped}}
+
+    def recalls(self, starts: Iterable[tuple[str, str, str]]) -> set[Row]:
+        """Rows of product, lot, customer, part, maker, part's lot, notice, issuer and status."""
+        found: set[Row] = set()
+        for start in starts:
+            for lot in self.contained(*start[:2]):
+                if self.untraceable(lot, start[0]):
+                    found.add((*start, lot.part, lot.maker, "", "", "", "unknown"))
+                for issuer in filter(self.readable, {lot.holder, lot.buyer, self.asker}):
+                    for notice, part, maker, named, _, day in self.rows(issuer, "notice"):
+                        if part == lot.part and maker in (lot.maker, lot.holder) and day <= self.today:
+                            sure = key(named) in (lot.lot, "*")
+                            if sure or lot.lot == "*":
+                                found.add((*start, part, lot.maker, lot.lot, notice, issuer, "affected" if sure else "possibly affected"))
+        return found
+
+    def declared(self, lot: Lot, topic: str) -> list[Row]:
+        def of(part: str, maker: str) -> list[Row]:
+            return [row for row in self.about(lot.holder, "declaration", part) if row[1] == maker and key(row[2]) == key(topic)]
+
+        return of(lot.part, lot.maker) or ([] if of(lot.part, lot.holder) else of("*", lot.maker))
+
+    def screen(self, topic: str, products: Iterable[str]) -> tuple[set[Row], dict[str, int]]:
+        """Rows of product, part, maker, value, list and status; and the number of parts for each value."""
+        found: set[Row] = set()
+        parts: dict[str, set[Row]] = defaultdict(set)
+        for product in products:
+            for lot in self.contained(product, "*"):
+                about = (product, lot.part, lot.maker)
+                if self.untraceable(lot, product):
+                    found.add((*about, "", "", "unknown"))
+                if not self.readable(lot.holder) or self.has(lot.holder, "old"):
+                    continue
+                declared = self.declared(lot, topic)
+                if not any(row[4] >= self.today for row in declared):
+                    found.add((*about, "", "", "undeclared"))
+                for value in {key(row[3]) for row in declared}:
+                    parts[value].add(about[1:])
+                    lists = [row[2] for row in self.rows(self.asker, "restricted") if (key(row[0]), key(row[1])) == (key(topic), value)]
+                    found |= {(*about, value, each, "restricted") for each in lists}
+        return found, {value: len(each) for value, each in parts.items()}

@@ -1,0 +1,111 @@
+"""Real nodes, with the model's copy of every version that they have acknowledged."""
+
+import http.client
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from cluster import Cluster, Refused, default_launcher, free_ports
+from common import await_serving, configure
+from consortium import CERTIFIERS_RULES, rules_of
+from judge import Json
+from model import CERTIFIER, Member
+from releases import RELEASE_0_3_0, launcher_of
+
+
+class Nodes:
+    def __init__(self, folder: Path, names: list[str], count: int, earlier: set[str], settings: list[str]) -> None:
+        """The nodes in `earlier` run the last release."""
+        self.names, self.earlier = names, earlier
+        self.launchers = {False: default_launcher(), True: launcher_of(RELEASE_0_3_0)}
+        (folder / "peers.txt").write_text("\n".join([*names, CERTIFIER]) + "\n")
+        init = ["cluster", "init", str(folder / "cluster"), "--peers", str(folder / "peers.txt"), "--nodes", str(count), "--base-port", str(free_ports(4 * count))]
+        subprocess.run([self.launchers[bool(earlier)], *init], check=True, stdout=subprocess.DEVNULL)
+        self.cluster = Cluster(folder / "cluster")
+        self.standard = {old: subprocess.check_output([launcher, "rules", "standard"], text=True) for old, launcher in self.launchers.items()}
+        self.history: dict[str, dict[int, Member]] = {peer: {0: Member()} for peer in self.cluster.peers}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.out: set[str] = set()
+        """The nodes that are stopped or paused."""
+        for node in set(self.cluster.nodes) - earlier:
+            for setting in settings:
+                configure(self.cluster, node, setting)
+
+    def hosts(self, peer: str) -> set[str]:
+        return {self.cluster.peers[peer][copy] for copy in ("primary", "replica")}
+
+    def silent(self) -> set[str]:
+        return {peer for peer in self.cluster.peers if self.hosts(peer) <= self.out}
+
+    def start(self, node: str) -> None:
+        self.cluster.launcher = self.launchers[node in self.earlier]
+        self.processes[node] = self.cluster.start_node(node)
+
+    def stop(self, node: str, how: signal.Signals) -> None:
+        self.out.add(node)
+        self.processes[node].send_signal(how)
+        if how != signal.SIGSTOP:
+            self.processes.pop(node).wait()
+
+    def bring_back(self) -> None:
+        for node in self.cluster.nodes:
+            if node in self.processes:
+                os.kill(self.processes[node].pid, signal.SIGCONT)
+            else:
+                self.start(node)
+        if not await_serving(self.cluster, 180):
+            raise RuntimeError("the copies do not all serve")
+        self.out.clear()
+
+    def close(self) -> None:
+        for node in list(self.processes):
+            self.stop(node, signal.SIGKILL)
+
+    def version(self, peer: str) -> int:
+        return max(self.history[peer])
+
+    def latest(self, peer: str) -> Member:
+        return self.history[peer][self.version(peer)]
+
+    def become(self, peer: str, wanted: Member) -> None:
+        """Raises `Refused` if the peer's checks object to the facts."""
+        before = self.latest(peer)
+        if wanted.habits != before.habits or self.version(peer) == 0:
+            rules = CERTIFIERS_RULES if peer == CERTIFIER else rules_of(wanted, self.standard["old" in wanted.habits], self.names)
+            self.write(peer, "PUT", "/rules?widen=true&discard_own_rules=true", rules, Member(before.facts, wanted.habits))
+        if wanted.facts != before.facts:
+            change: Json = {"if_version": self.version(peer)}
+            for verb, more, fewer in [("add", wanted, before), ("remove", before, wanted)]:
+                change[verb] = {table: sorted(extra) for table, rows in more.facts.items() if (extra := rows - fewer.facts.get(table, frozenset()))}
+            flags = "" if self.cluster.peers[peer]["primary"] in self.earlier else "?skip_check=names,quantities,assemblies,revocations,outside,incomplete,excluded,makers&allow_withdrawals=true"
+            self.write(peer, "POST", "/facts" + flags, json.dumps(change), wanted)
+
+    def write(self, peer: str, method: str, path: str, body: str, after: Member) -> None:
+        for _ in range(100):
+            try:
+                version = self.cluster.call(peer, method, path, body.encode(), "text/plain" if method == "PUT" else "application/json")["version"]
+                break
+            except Refused as refusal:
+                if refusal.status not in (429, 503):
+                    raise
+                time.sleep(0.3)
+                if (version := self.cluster.call(peer, "GET", "/status")["version"]) > self.version(peer):
+                    break
+        else:
+            raise RuntimeError(f"{peer} takes no write")
+        self.history[peer] = self.history[peer] | {version: after}
+
+    def ask(self, peer: str, copy: str, request: Json) -> Json:
+        for _ in range(40):
+            try:
+                with self.cluster.request(peer, "POST", "/query", json.dumps(request).encode(), copy=copy, token="auditor") as response:
+                    lines = [json.loads(line) for line in response if line.strip()]
+                return {**lines[0], **lines[-1], "columns": next(line["columns"] for line in lines if "columns" in line), "rows": [row for line in lines for row in line.get("rows", [])]}
+            except Refused as refusal:
+                if refusal.status not in (429, 503):
+                    raise
+                time.sleep(0.5)
+        raise http.client.HTTPException(f"{peer} stays busy")

@@ -1,0 +1,184 @@
+#!/usr/bin/env python3
+"""Asks real nodes for every form, among random writes and faults, and compares each answer with a plain model. Exits with 1 if any differs."""
+
+import argparse
+import json
+import pickle
+import random
+import signal
+import sys
+import tempfile
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "cases"))
+
+import judge
+from cluster import Refused
+from consortium import DAYS, TOPICS, Generator
+from judge import Json
+from model import CERTIFIER, Model
+from nodes import Nodes
+
+
+class Trial:
+    """One seed: a new consortium on the running nodes, and then its steps."""
+
+    def __init__(self, nodes: Nodes, seed: int, old: set[str], options: argparse.Namespace, counts: Counter[str]) -> None:
+        self.nodes, self.seed, self.options, self.counts = nodes, seed, options, counts
+        self.random = random.Random(seed)
+        self.generator = Generator(seed, nodes.names, old, options.size)
+        self.askers = [nodes.names[0], self.random.choice([name for name in nodes.names[1:] if name not in old])]
+        self.past: list[dict[str, int]] = []
+        self.writing = threading.Lock()
+
+    def run(self) -> None:
+        for peer in self.nodes.cluster.peers:
+            if not any(self.write(peer, self.generator.peer(peer)) for _ in range(50)):
+                raise RuntimeError(f"{peer} refuses all that is drawn for it")
+        steps = [self.change] * 6 + [self.change_and_undo, self.ask_while_writing] + [getattr(self, fault) for fault in self.options.faults]
+        for _ in range(self.options.steps):
+            self.ask_some()
+            self.random.choice(steps)()
+
+    def write(self, peer: str, member: object) -> bool:
+        try:
+            with self.writing:
+                self.nodes.become(peer, member)
+        except Refused as refusal:
+            if refusal.status != 400:
+                raise
+            self.counts["refused: " + refusal.error["message"][-50:]] += 1
+            if self.options.verbose:
+                print(refusal.error["message"])
+            return False
+        self.counts["writes"] += 1
+        return True
+
+    def change(self) -> None:
+        for peer in self.random.sample(sorted(self.nodes.cluster.peers), self.random.randint(1, 3)):
+            self.write(peer, self.generator.changed(peer, self.nodes.latest(peer)))
+
+    def change_and_undo(self) -> None:
+        before = {peer: self.nodes.latest(peer) for peer in self.nodes.cluster.peers}
+        self.change()
+        self.ask_some()
+        for peer, member in before.items():
+            self.write(peer, member)
+
+    def ask_while_writing(self) -> None:
+        def write() -> None:
+            while not done.is_set():
+                peer = self.random.choice(sorted(self.nodes.cluster.peers))
+                before = self.nodes.latest(peer)
+                if (after := self.generator.changed(peer, before)).habits == before.habits:
+                    self.write(peer, after)
+
+        done = threading.Event()
+        threads = [threading.Thread(target=write), threading.Thread(target=self.ask_some), threading.Thread(target=self.ask_some)]
+        for thread in threads:
+            thread.start()
+        for thread in threads[1:]:
+            thread.join()
+        done.set()
+        threads[0].join()
+
+    def outage(self, how: signal.Signals, count: int) -> None:
+        """Neighbours go out together, so that a peer falls silent. The certifier does not, since what then passes is not defined."""
+        nodes = list(self.nodes.cluster.nodes)
+        first = self.random.randrange(len(nodes))
+        out = {nodes[(first + step) % len(nodes)] for step in range(count)}
+        if self.nodes.hosts(CERTIFIER) <= out:
+            return
+        for node in out:
+            self.nodes.stop(node, how)
+        self.counts[f"{how.name} of {count}"] += 1
+        self.ask_some(3)
+        self.nodes.bring_back()
+
+    def pause(self) -> None:
+        self.outage(signal.SIGSTOP, self.random.choice([1, 2]))
+
+    def kill(self) -> None:
+        self.outage(self.random.choice([signal.SIGKILL, signal.SIGTERM]), self.random.choice([1, 2]))
+
+    def request(self) -> Json:
+        part = f"P{self.random.randrange(3)}"
+        topic = self.random.choice(list(TOPICS))
+        form, parameters = self.random.choice([
+            ("upstream", {"part": part}), ("upstream", {"part": part}), ("portfolio", {}), ("products", {}), ("recalls", {}),
+            ("recalls", {"part": part, "lot": self.random.choice(["L1", "l2 ", "*", "L9"])}), ("screen", {"topic": topic}), ("screen", {"topic": topic, "part": part}),
+        ])  # fmt: skip
+        request = {"form": form, "parameters": parameters, "today": self.random.choice(DAYS + [DAYS[2]] * 5), "deadline_ms": 4000 if self.nodes.silent() else 30_000}
+        if self.past and self.random.random() < 0.15:
+            request["as_of"] = self.random.choice(self.past)
+        if self.options.fresh and self.random.random() < 0.1:
+            request["fresh"] = True
+        return request
+
+    def ask_some(self, count: int = 8) -> None:
+        self.past.append({peer: self.nodes.version(peer) for peer in self.nodes.cluster.peers})
+        for _ in range(count):
+            asker = self.random.choice(self.askers)
+            copies = [copy for copy in ["primary"] * 4 + ["replica"] if self.nodes.cluster.peers[asker][copy] not in self.nodes.out | self.nodes.earlier]
+            if copies:
+                self.ask(asker, self.random.choice(copies), self.request())
+
+    def ask(self, asker: str, copy: str, request: Json) -> None:
+        acknowledged = {peer: self.nodes.version(peer) for peer in self.nodes.cluster.peers}
+        answer = self.nodes.ask(asker, copy, request)
+        with self.writing:
+            history = dict(self.nodes.history)
+        wanted = acknowledged | request.get("as_of", {})
+        versions = wanted | answer["versions"]
+        faults = [f"{peer} is at {version}, not {wanted[peer]}" for peer, version in versions.items() if version < wanted[peer] or version > wanted[peer] and "as_of" in request]
+        members = {peer: history[peer][version] for peer, version in versions.items()}
+        narrow = {peer for peer in members if "narrow" in members[peer].habits | self.nodes.latest(peer).habits}
+        model = Model(members, asker, request["today"], self.nodes.silent() | (narrow if asker == self.nodes.names[0] else set()))
+        faults += judge.faults(model, request, answer)
+        self.counts.update({request["form"]: 1, answer["status"]: 1, "rows": len(answer["rows"]), "passed": answer["findings"] == 0, "confirmed": answer["stats"].get("confirmed", 0)})
+        if faults:
+            self.counts["WRONG"] += 1
+            saved = Path(self.options.keep) / f"{self.seed}-{self.counts['WRONG']}.pickle"
+            if self.counts["WRONG"] < 40:
+                saved.write_bytes(pickle.dumps((members, asker, request, answer, model.unread)))
+                print(f"WRONG {saved.name}: {asker} {copy} {json.dumps(request)[:170]} out={self.nodes.out}", *faults[:5], sep="\n    ", flush=True)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=int, default=60, help="no seed is begun after this long")
+    parser.add_argument("--steps", type=int, default=10, help="for each seed")
+    parser.add_argument("--size", type=int, default=12, help="part numbers of each member")
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--earlier", nargs="*", default=[], help="the nodes that run the last release")
+    parser.add_argument("--faults", nargs="*", default=[])
+    parser.add_argument("--set", nargs="*", default=[], help="lines for node.conf")
+    parser.add_argument("--fresh", action="store_true")
+    parser.add_argument("--verbose", action="store_true")
+    parser.add_argument("--keep", default=tempfile.gettempdir(), help="the folder for wrong answers")
+    options = parser.parse_args()
+    counts: Counter[str] = Counter()
+    with tempfile.TemporaryDirectory(prefix="peerlog-forms-") as folder:
+        names = [f"m{number}" for number in range(7)]
+        nodes = Nodes(Path(folder), names, options.nodes, set(options.earlier), options.set)
+        old = {name for name in names[1:] if nodes.hosts(name) & nodes.earlier} or {names[-1]}
+        try:
+            nodes.bring_back()
+            seed, end = options.seed, time.monotonic() + options.seconds
+            while time.monotonic() < end:
+                Trial(nodes, seed, old if options.earlier or options.seed % 2 else set(), options, counts).run()
+                seed += 1
+        finally:
+            nodes.close()
+            for node in nodes.cluster.nodes:
+                print(*[line for line in (nodes.cluster.node_folder(node) / "node.log").open() if "ERROR" in line or "Exception" in line][:5], end="")
+            print(f"seeds {options.seed} on:", dict(counts))
+    return 1 if counts["WRONG"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
