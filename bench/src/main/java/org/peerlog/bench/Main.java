@@ -13,6 +13,7 @@ import org.peerlog.bench.command.Run;
 import org.peerlog.bench.command.Sizes;
 import org.peerlog.bench.command.SmallOrigin;
 import org.peerlog.bench.command.TestbedCommand;
+import org.peerlog.bench.command.Traces;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       Night.class,
       Overload.class,
       Guards.class,
+      Traces.class,
       Restart.class,
       SmallOrigin.class,
       Compare.class,

@@ -86,7 +86,7 @@ public final class Facts {
   private void bill(long assembly, boolean routing) {
     graph.components(assembly, components);
     if (!world.keepsSubstitutesApart(peer)) {
-      addSubstitutes();
+      graph.addSubstitutes(peer, components);
     }
     for (int i = 0; i < components.size(); i++) {
       long component = components.getLong(i);
@@ -96,15 +96,6 @@ public final class Facts {
       } else if (!routed && !routing) {
         part(assembly).part(component).peer(Parts.maker(component));
         (world.hasStandardRules() ? text("1") : this).end();
-      }
-    }
-  }
-
-  private void addSubstitutes() {
-    for (int i = 0, listed = components.size(); i < listed; i++) {
-      long other = graph.substitute(peer, components.getLong(i));
-      if (other != Parts.NONE && !components.contains(other)) {
-        components.add(other);
       }
     }
   }

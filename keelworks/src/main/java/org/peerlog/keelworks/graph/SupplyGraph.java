@@ -98,6 +98,16 @@ public final class SupplyGraph {
         : Parts.NONE;
   }
 
+  /** Adds to a bill what the buyer accepts in place of its lines. */
+  public void addSubstitutes(int buyer, LongList bill) {
+    for (int i = 0, listed = bill.size(); i < listed; i++) {
+      long other = substitute(buyer, bill.getLong(i));
+      if (other != Parts.NONE && !bill.contains(other)) {
+        bill.add(other);
+      }
+    }
+  }
+
   /** The only part that this one can be a substitute for, or {@link Parts#NONE}. */
   public long standsInFor(long part) {
     return mayBeSubstituted(part) ? neighbour(part, -1) : Parts.NONE;
