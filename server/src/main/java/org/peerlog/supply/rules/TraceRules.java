@@ -59,7 +59,19 @@ public final class TraceRules {
       List.of("lot_input", "lot_spelling", "notice", "declaration");
 
   /**
-   * Each {@code max} stands for the packing fold, as in {@link DossierRules}. {@code
+   * All that a lot contains directly. {@code Is} is 2 for a line that no input matches, 1 for an
+   * input that is on the bill, and 0 for another. Rules share the call only if they use every
+   * column.
+   */
+  private static final String CONTENT =
+      "form__content(P, L, C, S, M, K, W, Is), C = C, S = S, M = M, K = K, W = W, Is = Is";
+
+  /**
+   * A key never begins with a space, so a lot that does stands for a start, and leads only to
+   * itself. The walk then visits each start as it does any lot, and no table has to work out its
+   * record.
+   *
+   * <p>Each {@code max} stands for the packing fold, as in {@link DossierRules}. {@code
    * form__ever_input} is two skip scans, so its cost does not grow with the part's lots.
    */
   private static final Program RULES =
@@ -69,24 +81,29 @@ public final class TraceRules {
           form__lots(P, L, X, Y, Z) :- form__step(P, L, C, K, M), form__lots@M(C, K, X, Y, Z).
           form__parts(P, C, M) :- form__step(P, "*", C, _, M).
           form__parts(P, X, Z) :- form__step(P, "*", C, _, M), form__parts@M(C, X, Z).
-          form__step(P, L, C, "*", M) :- form__untraced(P, L, C, _, M).
-          form__step(P, L, C, K, M) :- form__input(P, L, C, _, M, K, _).
-          form__holds(P, L, C, S, "*") :- form__untraced(P, L, C, S, _).
-          form__holds(P, L, C, S, K) :- form__input(P, L, C, S, _, K, _).
+          form__step(P, L, P, K, self) :- starts_with(L, " "), K = trim(L).
+          form__step(P, L, C, K, M) :- not starts_with(L, " "), CONTENT.
+          form__holds(P, L, C, S, K) :- CONTENT.
 
           form__bill_line(P, C, S, M) :- component(P, C, M, _, S).
           form__bill_line(P, C, M, M) :- form__own_source(P, C, M).
           form__own_source(P, C, M) :- source(P, C, M).
-          form__untraced(P, L, C, S, M) :- form__bill_line(P, C, S, M), not form__recorded(P, L, C, S, _).
-          form__input(P, L, C, S, M, K, W) :-
-              form__recorded(P, L, C, S, W), form__answers_for(S, M), K = upper(trim(W)).
-          form__input(P, L, C, S, M, "*", "*") :-
-              not form__recorded(P, L, _, _, _), form__ever_input(P, C, S),
-              not form__bill_line(P, C, S, _), form__answers_for(S, M).
-          form__marked_input(P, L, C, S, M, K, W, 1) :-
-              form__input(P, L, C, S, M, K, W), form__bill_line(P, C, S, _).
-          form__marked_input(P, L, C, S, M, K, W, 0) :-
-              form__input(P, L, C, S, M, K, W), not form__bill_line(P, C, S, _).
+          form__content(P, "*", C, S, M, "*", "*", 2) :- form__bill_line(P, C, S, M).
+          form__content(P, L, C, S, M, "*", "*", 2) :-
+              L != "*", form__bill_line(P, C, S, M), not form__recorded(P, L, C, S, _).
+          form__content(P, L, C, S, M, K, W, Is) :-
+              L != "*", form__recorded(P, L, C, S, W), form__answers_for(S, M), form__is_line(P, C, S, Is),
+              K = upper(trim(W)).
+          form__content(P, L, C, S, M, "*", "*", 0) :-
+              form__has_no_inputs(P, L), form__ever_input(P, C, S), not form__bill_line(P, C, S, _),
+              form__answers_for(S, M).
+          form__is_line(P, C, S, 1) :- form__bill_line(P, C, S, _).
+          form__is_line(P, C, S, 0) :- not form__bill_line(P, C, S, _).
+          form__has_no_inputs(_P, "*").
+          form__has_no_inputs(P, L) :- L != "*", not form__has_inputs(P, L).
+          form__has_inputs(P, L) :- form__recorded(P, L, C, S, W), C = C, S = S, W = W.
+          form__untraced(P, L, C, S, M) :- CONTENT, Is > 1.
+          form__marked_input(P, L, C, S, M, K, W, Is) :- CONTENT, Is < 2.
           form__recorded(P, L, C, S, W) :- lot_input(P, L, C, S, W).
           form__recorded(P, L, C, S, W) :- lot_spelling(P, L, Written), lot_input(P, Written, C, S, W).
           form__ever_input(P, C, S) :- lot_input(P, _, C, _, _), lot_input(P, _, C, S, _).
@@ -99,11 +116,10 @@ public final class TraceRules {
 
           form__notice(P, L, Id, P, M, K, Kind) :-
               form__current(P, M, Id, K, Kind), form__answers_for(M, self), form__may_be(L, K).
-          form__notice(P, L, Id, C, S, K, Kind) :-
-              form__holds(P, L, C, S, Held), form__current(C, S, Id, K, Kind), form__may_be(Held, K).
-          form__notice(P, L, Id, C, self, K, Kind) :-
-              form__holds(P, L, C, S, Held), form__current(C, self, Id, K, Kind), outside(S),
-              form__may_be(Held, K).
+          form__notice(P, L, Id, C, Maker, Key, Kind) :-
+              CONTENT, form__current(C, Maker, Id, Key, Kind), form__names(S, Maker), form__may_be(K, Key).
+          form__names(S, Maker) :- Maker = S.
+          form__names(S, self) :- outside(S).
           form__current(P, M, Id, K, Kind) :- notice(Id, P, M, Lot, Kind, Day), Day <= today, K = upper(trim(Lot)).
           form__may_be(L, K) :- L = K.
           form__may_be("*", _K).
@@ -150,7 +166,10 @@ public final class TraceRules {
           .mode form__bill_line(+, ?, ?, ?).
           .mode form__own_source(+, ?, ?).
           .mode form__untraced(+, +, ?, ?, ?).
-          .mode form__input(+, +, ?, ?, ?, ?, ?).
+          .mode form__content(+, +, ?, ?, ?, ?, ?, ?).
+          .mode form__is_line(+, +, +, ?).
+          .mode form__has_no_inputs(+, +).
+          .mode form__names(+, +).
           .mode form__marked_input(+, +, ?, ?, ?, ?, ?, ?).
           .mode form__answers_for(+, ?).
           .mode form__basis(+, ?).
@@ -177,7 +196,8 @@ public final class TraceRules {
           .decl lot_spelling(part: text, key: text, lot: text).
           .decl notice(id: text, part: text, maker: text, lot: text, kind: text, day: date).
           .decl declaration(part: text, maker: text, topic: text, value: text, until: date, document: text).
-          """);
+          """
+              .replace("CONTENT", CONTENT));
 
   private static final List<Rule> WITHOUT_TABLES =
       requireNonNull(

@@ -46,8 +46,7 @@ public final class Recalls extends Trace {
           form_lot(P, L, M), form__lot@M(P, Kind, V1, V2, V3, V4, V5, V6, L).
       form_row(4, Id, P, M, K, Kind, "", "", "", "", "") :- own_notice(Id, P, M, K, Kind).
       form_lot(P, L, M) :- form_key(A, K), Self = self, form__lots@Self(A, K, P, L, M).
-      form_lot(P, K, self) :- form_key(P, K).
-      form_key(P, K) :- form_start(P, L, _, _), K = upper(trim(L)).
+      form_key(P, K) :- form_start(P, L, _, _), K = concat(" ", upper(trim(L))).
       """;
   private static final String ALL_STARTS =
       """
