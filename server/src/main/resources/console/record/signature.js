@@ -27,6 +27,14 @@ export async function signerOf(signature, content) {
 }
 
 /**
+ * @param {string} signature a sound one
+ * @returns {Record<string, number>} a screen's declared values, and how many parts have each
+ */
+export function signedValues(signature) {
+  return JSON.parse(new TextDecoder().decode(bytes(decode(signature.split(".")[1])))).values ?? {};
+}
+
+/**
  * In lower-case hex.
  * @param {Uint8Array<ArrayBuffer>} input
  * @returns {Promise<string>}

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Verdicts;
 import org.peerlog.peer.config.TextFiles;
 import org.peerlog.peer.record.RecordSignature;
 import org.peerlog.peer.record.RecordTrust;
@@ -30,7 +31,7 @@ final class OfflineCheck {
             "As signed: node %s of %s gave this answer to %s at %s."
                 .formatted(signature.node(), record.peer(), signature.asker(), record.askedAt())));
     record.question().lines().forEach(line -> Screen.say("  " + Screen.harmless(line)));
-    Screen.say(Conclusion.of(record).sentence());
+    Screen.say(Conclusion.of(record).sentence() + Verdicts.values(signature.values()));
     if (Conclusion.cover(record) instanceof String cover) {
       Screen.say(Screen.harmless("It covers " + cover + "."));
     }

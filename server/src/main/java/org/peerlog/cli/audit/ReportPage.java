@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
@@ -135,6 +136,7 @@ final class ReportPage {
     } else {
       table("Rows", record.rows().size(), record.columns(), record.rows());
     }
+    declaredValues();
     provenance();
     // In JSON a < can only be inside a text, where its escape means the same.
     String json = RecordJson.print(record).replace("<", "\\u003c");
@@ -173,6 +175,17 @@ final class ReportPage {
       fact("Covers", cover);
     }
     html.append("</dl>\n");
+  }
+
+  /** One that is on no list may be a synonym of one that is. */
+  private void declaredValues() {
+    List<List<Object>> rows = new ArrayList<>();
+    if (record.signature() != null) {
+      record.checkSignature().values().forEach((value, parts) -> rows.add(List.of(value, parts)));
+    }
+    if (!rows.isEmpty()) {
+      table("Declared values", rows.size(), List.of("Value", "Parts"), rows);
+    }
   }
 
   private void provenance() {

@@ -103,7 +103,7 @@ public final class Verdicts {
                 Screen.count(stats.peers(), "peer"),
                 stats.elapsedMillis());
     if (verdict.isComplete()) {
-      return "Complete: " + size + "." + silence(verdict) + values(verdict);
+      return "Complete: " + size + "." + silence(verdict) + values(verdict.values());
     }
     var text = new StringBuilder("INCOMPLETE: " + size + ". Rows may be missing, because of:");
     for (Verdict.Missing missing : verdict.missing()) {
@@ -116,16 +116,15 @@ public final class Verdicts {
     if (verdict.isOrdered()) {
       text.append("\nThe rows shown are in order, but they may not be the first.");
     }
-    return text + silence(verdict) + values(verdict);
+    return text + silence(verdict) + values(verdict.values());
   }
 
   /** All of a screen's, since the one that is on no list may be a synonym of one that is. */
-  private static String values(Verdict verdict) {
+  public static String values(Map<String, Long> declared) {
     var values =
         new StringJoiner(", ", "\nDeclared values, and their parts: ", ".").setEmptyValue("");
-    verdict
-        .values()
-        .forEach((value, parts) -> values.add("%s (%,d)".formatted(Screen.harmless(value), parts)));
+    declared.forEach(
+        (value, parts) -> values.add("%s (%,d)".formatted(Screen.harmless(value), parts)));
     return values.toString();
   }
 }

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.peer.trust.AuthorityChain;
 import org.peerlog.peer.trust.Claims;
@@ -38,6 +39,7 @@ import org.peerlog.peer.trust.TrustException;
  * @param asker the name of the token or the person that asked
  * @param authorities the text of the {@link AuthorityChain} at the time
  * @param epochs of the record's versions, by peer; empty from a node of release 0.3.0
+ * @param values of a screen: by declared value, how many parts have it
  * @param showsPlacement false if the signer stood by, and nothing here shows that it held the peer
  */
 public record RecordSignature(
@@ -46,6 +48,7 @@ public record RecordSignature(
     String asker,
     String authorities,
     Map<String, String> epochs,
+    Map<String, Long> values,
     boolean showsPlacement) {
   private static final JOSEObjectType TYPE = new JOSEObjectType("peerlog-record+jws");
 
@@ -59,13 +62,22 @@ public record RecordSignature(
     /**
      * @param epochs of the versions. As a claim they leave the record's own fields and hashes as
      *     every release checks them.
+     * @param values those of a screen, which are a claim too
      */
-    public String sign(RecordHead head, RowHashes rows, Map<String, String> epochs, String asker) {
+    public String sign(
+        RecordHead head,
+        RowHashes rows,
+        Map<String, String> epochs,
+        Map<String, Long> values,
+        String asker) {
       Map<String, Object> claims = new LinkedHashMap<>();
       claims.put("iss", head.peer());
       claims.put("sub", asker);
       claims.put("content", head.contentHash(rows));
       claims.put("epochs", epochs);
+      if (!values.isEmpty()) {
+        claims.put("values", values);
+      }
       claims.put("authorities", authorities.text());
       if (Standby.of(credentials.certificate()).includes(head.peer())
           && placements.get(head.peer()) instanceof Placement placement) {
@@ -116,19 +128,20 @@ public record RecordSignature(
           head.peer(),
           String.valueOf(claims.get("sub")),
           String.valueOf(claims.get("authorities")),
-          epochsIn(claims.get("epochs")),
+          byName(claims.get("epochs"), String::valueOf),
+          byName(claims.get("values"), parts -> parts instanceof Number n ? n.longValue() : 0L),
           wasPlaced(head.peer(), chain.getFirst(), claims.get("placement")));
     } catch (ParseException | JOSEException e) {
       throw new TrustException("its signature is damaged or forged", e);
     }
   }
 
-  private static Map<String, String> epochsIn(@Nullable Object claim) {
-    var epochs = new TreeMap<String, String>();
-    if (claim instanceof Map<?, ?> byPeer) {
-      byPeer.forEach((peer, epoch) -> epochs.put(String.valueOf(peer), String.valueOf(epoch)));
+  private static <T> Map<String, T> byName(@Nullable Object claim, Function<Object, T> reader) {
+    var read = new TreeMap<String, T>();
+    if (claim instanceof Map<?, ?> entries) {
+      entries.forEach((name, value) -> read.put(String.valueOf(name), reader.apply(value)));
     }
-    return epochs;
+    return read;
   }
 
   /** The authority vouches for it, unless the node only stood by. Then the owner must. */

@@ -155,6 +155,7 @@ class TraceCommandsTest {
     Path page = folder.resolve("report.html");
     var _ = InProcessCluster.runAlone("report", record, "-o", page);
     assertThat(Files.readString(page)).contains("NOT PASSED: it has 1 finding", cause);
+    assertThat(Files.readString(page).contains("<h2>Declared values")).isEqualTo(words.size() > 1);
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.peerlog.client.Verdict.Missing;
@@ -17,6 +18,7 @@ import org.peerlog.peer.record.RowHashes;
 import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.format.AnswerLines;
 import org.peerlog.server.http.format.QueryRequest;
+import org.peerlog.supply.form.FindingCounts;
 
 /**
  * Signs one answer.
@@ -80,12 +82,16 @@ final class AnswerSeal {
             verdict.versions(),
             request.asOf(),
             columns);
+    Map<String, Long> values =
+        verdict.judged() instanceof FindingCounts counts && counts.values() != null
+            ? counts.values()
+            : Map.of();
     RowHashes all = hashes;
     hashes = new RowHashes(); // A stalled connection keeps this seal alive.
     Supplier<AnswerLines.Signed> work =
         () ->
             new AnswerLines.Signed(
-                askedAt, signer.sign(head, all, verdict.epochs(), call.caller().name()));
+                askedAt, signer.sign(head, all, verdict.epochs(), values, call.caller().name()));
     return verdict.stats().rows() <= FEW_ROWS
         ? call.exchange().inBackground(work::get)
         : call.exchange()
