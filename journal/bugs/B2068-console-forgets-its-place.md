@@ -1,10 +1,11 @@
 # B2068: the console forgets what was typed or chosen
 
-- Status: open
+- Status: mended
 - Promises: P215
-- Tests: none
-- Kind: operations
-- Symptom: The console loses a written query on reload, and its edits after an upload. Compare stays stale after an upload, and Portfolio forgets the chosen product.
-- Workaround: Keep a long query in a file, and ask again after an upload.
+- Tests: clients/console_keeps_what_was_typed.py
 
-It was seen on real nodes. It has no test yet, since what the console should keep across a reload is not decided: the history of a tab outlasts a sign-out.
+The console lost a written query on reload, and its edits after an upload. Compare stayed stale after an upload, and Portfolio forgot the chosen product.
+
+## Fix
+
+The query and the product are kept with the session, which ends at a sign-out, as the tab's history does not. After an upload, Ask and Compare ask again, and leave the editor alone.

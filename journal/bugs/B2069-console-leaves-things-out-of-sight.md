@@ -1,10 +1,11 @@
 # B2069: the console leaves some things out of sight
 
-- Status: open
+- Status: mended
 - Promises: P215
-- Tests: none
-- Kind: operations
-- Symptom: A banner with findings omits the accepted rows. One long name pushes a portfolio's results to the right, its Export CSV has the findings and not the table of products, and a list of missing peers shows three with no sign of more.
-- Workaround: Scroll the table and the list.
+- Tests: clients/console_leaves_nothing_out_of_sight.py
 
-It was seen on real nodes. It has no test yet, since each part is a choice of layout.
+A banner with findings omitted the accepted rows. One long name pushed a portfolio's results to the right, its export had the findings and not the table of products, and a list of missing peers showed three with no sign of more.
+
+## Fix
+
+The banner counts accepted rows, and the missing peers. The column of products gives way to the results. A portfolio exports its products and its findings apart.

@@ -6,6 +6,8 @@ const MAX_CHARACTERS = 64;
 const MEASURED_ROWS = 2000;
 /** A cell's left padding, and room for the sign of a finding or of a header's sort order. */
 const PADDING_PIXELS = 28;
+/** What a column that gives way keeps. */
+const YIELDING_PIXELS = 140;
 
 /** Makes each column of a grid as wide as its widest value. The grid scrolls if they don't fit. */
 export class ColumnWidths {
@@ -15,9 +17,14 @@ export class ColumnWidths {
   /** @type {{characters: number, pixels: number}[]} */
   #columns;
   #rowsSeen = 0;
+  #yielding;
 
-  /** @param {string[]} names */
-  constructor(names) {
+  /**
+   * @param {string[]} names
+   * @param {string} [yielding] the column that is cut rather than push the others out of sight
+   */
+  constructor(names, yielding = "") {
+    this.#yielding = names.indexOf(yielding);
     // Findings and the opened row are bold.
     const { fontSize, fontFamily } = getComputedStyle(document.body);
     this.#ruler.font = `bold ${fontSize} ${fontFamily}`;
@@ -42,7 +49,8 @@ export class ColumnWidths {
       });
     }
     const widths = this.#columns.map(({ pixels }) => Math.ceil(pixels) + PADDING_PIXELS);
-    table.style.setProperty("--widths", widths.map((px) => `minmax(${px}px, ${px}fr)`).join(" "));
-    table.style.setProperty("--least-width", `${widths.reduce((sum, px) => sum + px)}px`);
+    const least = widths.map((px, column) => (column === this.#yielding ? Math.min(px, YIELDING_PIXELS) : px));
+    table.style.setProperty("--widths", widths.map((px, column) => `minmax(${least[column]}px, ${px}fr)`).join(" "));
+    table.style.setProperty("--least-width", `${least.reduce((sum, px) => sum + px)}px`);
   }
 }

@@ -31,8 +31,9 @@ export class Table {
    * @param rows an array that may grow; call `catchUp` when it has
    * @param flag which rows stand out; see flag.js
    * @param open hears which row the user chose
+   * @param yielding see ColumnWidths
    */
-  constructor(label, columns, rows, { flag, open } = {}) {
+  constructor(label, columns, rows, { flag, open, yielding } = {}) {
     const flagColumn = columns.indexOf(flag?.column);
     this.#isFlagged = flagTest(flag, columns);
     this.#rows = rows;
@@ -47,7 +48,7 @@ export class Table {
         )
       : [h("div", { role: "columnheader" }, h("span.unseen", {}, "Result"))];
     this.#grid = new Grid(label, this.#headers, (row) => this.#drawRow(row, flagColumn), open);
-    this.#widths = new ColumnWidths(columns);
+    this.#widths = new ColumnWidths(columns, yielding);
     this.element = h(
       "section.card.table",
       {},

@@ -54,7 +54,7 @@ function silentList(writtenAt) {
  * @param {Record<string, number>} values
  * @returns {HTMLElement | false} all of a screen's, since one that is on no list may be a synonym of one that is
  */
-function valueList(values) {
+export function valueList(values) {
   const counted = Object.entries(values).map(([value, parts]) => `${visible(value)} (${number(parts)})`);
   return counted.length > 0 && h("p", {}, `Declared values, and their parts: ${counted.join(", ")}.`);
 }
@@ -79,8 +79,12 @@ export function askedTime({ askedAt }) {
   return h("time", { datetime: askedAt.toISOString() }, `Asked on ${moment(askedAt)}.`);
 }
 
+/** A list shows only so many lines until it is scrolled. */
+const PEERS_IN_SIGHT = 3;
+
 function peerList(label, peers, reasons) {
-  return h(
+  const names = new Set(peers.map(({ peer }) => peer));
+  const list = h(
     "ul.missing",
     { tabindex: 0, "aria-label": label },
     peers.map(({ peer, reason, detail }) =>
@@ -93,6 +97,7 @@ function peerList(label, peers, reasons) {
       ),
     ),
   );
+  return h("div", {}, peers.length > PEERS_IN_SIGHT && h("p", {}, `${label}: ${number(names.size)}. Scroll for all.`), list);
 }
 
 export class VerdictBanner {

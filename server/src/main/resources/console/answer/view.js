@@ -129,7 +129,8 @@ export class AnswerView {
         verdict.expiring && `${number(verdict.expiring)} expiring`,
       ];
       const text = `${complete ? "" : "at least "}${counts.filter(Boolean).join(", and ")}`;
-      return { finding: h("strong.flag", {}, text, this.#doubtful()), outcome: findings ? "findings" : "expiring" };
+      const accepted = verdict.accepted > 0 && h("strong", {}, `; ${number(verdict.accepted)} accepted`);
+      return { finding: [h("strong.flag", {}, text, this.#doubtful()), accepted], outcome: findings ? "findings" : "expiring" };
     }
     if (!complete) return {};
     if (!this.#answer.question.form)

@@ -22,7 +22,26 @@ export function adoptLinkToken() {
 }
 
 export function startSession(peer, token) {
-  sessionStorage.setItem(KEY, JSON.stringify({ peer, token }));
+  const before = JSON.parse(sessionStorage.getItem(KEY));
+  if (before?.peer !== peer || before.token !== token) sessionStorage.setItem(KEY, JSON.stringify({ peer, token }));
+}
+
+/**
+ * Keeps what was typed or chosen across a reload. It ends with the session, as the tab's history does not.
+ * @param {"query" | "product"} name
+ * @param {string} text
+ */
+export function keep(name, text) {
+  const session = savedSession();
+  if (session) sessionStorage.setItem(KEY, JSON.stringify({ ...session, [name]: text }));
+}
+
+/**
+ * @param {"query" | "product"} name
+ * @returns {string | undefined}
+ */
+export function kept(name) {
+  return savedSession()?.[name];
 }
 
 /** None if the address names another peer: a shared link must not be asked in the wrong place. */

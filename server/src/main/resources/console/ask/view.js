@@ -2,7 +2,7 @@
 
 import { Answer } from "../answer/answer.js";
 import { AnswerView } from "../answer/view.js";
-import { address } from "../api/session.js";
+import { address, keep, kept } from "../api/session.js";
 import { Editor } from "../editor/editor.js";
 import { button, field, fill, form, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
@@ -68,6 +68,8 @@ export function askView(client, status) {
     const questions = await offered;
     const link = address();
     if (!link.has("ask") && !written.has(history.state)) return;
+    // After a change to the peer, the editor may hold edits that have not been asked yet.
+    if (!link.has("ask") && place?.query === history.state) return void askWritten(history.state);
     place = undefined;
     current?.dispose();
     fill(result);
@@ -90,6 +92,11 @@ export function askView(client, status) {
     return answer.ended;
   }
 
+  /** @param {string} query */
+  function askWritten(query) {
+    return ask({ name: "query", title: "Your query", question: { query }, flag: usualFlag });
+  }
+
   /** A question is `{title, element, fillIn}`. */
   function choose(chosen) {
     for (const choice of choices.children) choice.ariaPressed = String(choice === chosen.choice);
@@ -99,14 +106,14 @@ export function askView(client, status) {
 
   function freeQuestion() {
     const editor = new Editor("Query", submit);
-    editor.text = "% Any rules of your own, then: ?- body.\n?- ";
+    editor.text = kept("query") ?? "% Any rules of your own, then: ?- body.\n?- ";
+    editor.onChange(() => keep("query", editor.text));
     async function submit() {
       const query = editor.text;
       editor.clearError();
       written.add(query);
       remember({ view: "ask" }, query);
-      const question = { query };
-      const { error } = await ask({ name: "query", title: "Your query", question, flag: usualFlag });
+      const { error } = await askWritten(query);
       if (error && editor.text === query) editor.showError(error);
     }
     const element = form(
@@ -177,7 +184,7 @@ export function askView(client, status) {
       choices,
       questions.map((each) => each.choice),
     );
-    choose(questions[0]);
+    choose(kept("query") && !address().has("ask") ? free : questions[0]);
     return questions;
   }
 

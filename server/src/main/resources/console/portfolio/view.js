@@ -3,6 +3,7 @@
 import { Answer } from "../answer/answer.js";
 import { Table } from "../answer/table.js";
 import { VerdictBanner } from "../answer/verdict.js";
+import { keep, kept } from "../api/session.js";
 import { peerNotices } from "../ask/view.js";
 import { toCsv } from "../record/csv.js";
 import { download } from "../record/download.js";
@@ -42,14 +43,26 @@ export function portfolioView(client, status) {
     tree.show(product, wanted);
   }
 
+  /** @type {typeof openTree} */
+  function choose(product, wanted) {
+    keep("product", product);
+    openTree(product, wanted);
+  }
+
   async function ask() {
     latest?.cancel();
     asking?.cancel();
     const answer = (latest = new Answer(client, { form: "portfolio", parameters: {}, sign: true }));
     /** @type {ReturnType<typeof changesPane> | undefined} */
     let changes = undefined;
+    /** @type {{columns: string[], rows: unknown[][]}} */
+    let shown = { columns: PRODUCT_COLUMNS, rows: [] };
     const banner = new VerdictBanner(answer, "All products", ask, [
-      button("Export CSV", () => download("portfolio", answer, "csv", toCsv(answer))),
+      button("Export products", () => {
+        const { state, verdict, truth } = answer;
+        download("products", answer, "csv", toCsv({ state, verdict, truth, ...shown }));
+      }),
+      button("Export findings", () => download("portfolio", answer, "csv", toCsv(answer))),
       button("Export audit record", async () => {
         const record = await toRecord(answer);
         download("portfolio", answer, "json", recordText(record));
@@ -76,8 +89,10 @@ export function portfolioView(client, status) {
     const products = productRows(listed, findings, isComplete);
     const options = {
       flag: { column: "Result", equals: "failed" },
-      open: (/** @type {[string]} */ [product]) => openTree(product, wanted),
+      open: (/** @type {[string]} */ [product]) => choose(product, wanted),
+      yielding: PRODUCT_COLUMNS[0],
     };
+    shown = { columns: PRODUCT_COLUMNS, rows: products };
     const table = new Table("Products", PRODUCT_COLUMNS, products, options);
     /** @type {string | undefined} */
     let wanted;
@@ -90,12 +105,13 @@ export function portfolioView(client, status) {
         wanted = undefined;
         table.restrict(null);
       });
-      openTree(change.products[0], wanted);
+      choose(change.products[0], wanted);
     }
     changes = changesPane(client.peer, isComplete ? findings : null, follow);
     changes.refresh();
     panes.prepend(table.element);
-    if (products.length && !tree.element.isConnected) openTree(products[0][0]);
+    const first = ownParts.find((part) => part === kept("product")) ?? products[0]?.[0];
+    if (first !== undefined && !tree.element.isConnected) openTree(first);
     panes.append(changes.element);
     banner.show(summary(answer.verdict, products, isComplete, catalogue.state === "complete"));
     if (isComplete) return;
@@ -104,6 +120,7 @@ export function portfolioView(client, status) {
     if (answer !== latest || !results.verdict) return;
     const rows = resultRows(results, products);
     if (!rows.length) return;
+    shown = { columns: RESULT_COLUMNS, rows };
     table.element.replaceWith(new Table("Products", RESULT_COLUMNS, rows, options).element);
     banner.show({ finding: h("strong", {}, describeResults(rows)) });
   }
@@ -112,7 +129,7 @@ export function portfolioView(client, status) {
     element: h(
       "div.view.fills.portfolio",
       {},
-      h("div.heading", {}, h("h1", {}, "Portfolio"), partSearch(() => ownParts, openTree)),
+      h("div.heading", {}, h("h1", {}, "Portfolio"), partSearch(() => ownParts, choose)),
       peerNotices(client.peer, status),
       verdict,
       panes,

@@ -3,13 +3,14 @@
 import { recordedFindings } from "../portfolio/findings.js";
 import { Answer } from "../answer/answer.js";
 import { Table } from "../answer/table.js";
-import { missingList } from "../answer/verdict.js";
+import { missingList, valueList } from "../answer/verdict.js";
 import { compareValues, constant } from "../api/values.js";
 import { button, field, fill, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
 import { count, moment, visible } from "../ui/text.js";
 import { difference } from "./difference.js";
 import { byName, isOfThePast, line, readRecord, toRecord } from "./record.js";
+import { signedValues } from "./signature.js";
 
 const FOREIGN_QUERY =
   "None of your nodes signed this query, and it could tell another member whatever your auditors may read. Read it before you ask it.";
@@ -55,6 +56,7 @@ export function compareView(client) {
       h("div.pair", {}, earlier.element, later.element),
       result,
     ),
+    ask: () => later.isLive && !askNow.disabled && later.load(answerIfSignedHere(), true),
   };
 }
 
@@ -68,6 +70,7 @@ function slot(label, changed, alternative) {
   let latest;
   const self = {
     record: null,
+    isLive: false,
     element: h(
       "section.card.padded",
       {},
@@ -76,6 +79,7 @@ function slot(label, changed, alternative) {
     ),
     async load(reading, isLive) {
       latest = reading;
+      self.isLive = isLive;
       if (isLive) input.value = "";
       self.record = null;
       fill(summary, notice("working", isLive ? "Asking…" : "Reading…"));
@@ -113,6 +117,7 @@ function describe(record, isLive) {
     status === "complete"
       ? completeNotice(record, facts)
       : notice("warning", "Incomplete.", facts, missingList(missing)),
+    record.signature && valueList(signedValues(record.signature)),
     !isLive &&
       h("p", {}, record.signer ? "It matches its signature. To check who signed, run `peerlog verify`." : "It is not signed."),
     !asked_at.startsWith(today) &&
