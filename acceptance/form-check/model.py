@@ -56,6 +56,7 @@ class Model:
         self.index: dict[tuple[str, str], dict[Any, list[Row]]] = {}
         self.only_loops = cache(self._only_loops)
         self.inside = cache(self._inside)
+        self.parts_of = cache(self._parts_of)
 
     def rows(self, member: str, relation: str) -> frozenset[Row]:
         return self.members[member].facts.get(relation, frozenset())
@@ -89,9 +90,13 @@ class Model:
     def products(self) -> set[str]:
         return {row[0] for row in self.rows(self.asker, "product")}
 
-    def non_members(self, part: Part) -> set[str]:
-        """Those from which the member buys that number."""
-        return {row[2] for row in self.rows(part[1], "bom") if row[1] == part[0] and self.about(part[1], "outside", row[2])}
+    def _parts_of(self, product: str) -> set[Part]:
+        return closure([(product, self.asker)], self.inside)
+
+    def non_members(self, part: Part, product: str) -> set[str]:
+        """Those from which the member buys that number for the product."""
+        bought = [row for row in self.rows(part[1], "bom") if row[1] == part[0] and self.about(part[1], "outside", row[2])]
+        return {row[2] for row in bought if (row[0], part[1]) in self.parts_of(product)}
 
     def is_raw(self, part: Part) -> bool:
         return bool(self.about(part[1], "raw", part[0]))
@@ -151,7 +156,7 @@ class Model:
     def result(self, part: Part, product: str) -> str:
         if not self.readable(part[1]):
             return "finding"
-        unknown, suppliers = self.contents_unknown(part, product), self.non_members(part)
+        unknown, suppliers = self.contents_unknown(part, product), self.non_members(part, product)
         held = self.standards_held(part)
         certified = self.about(part[1], "part", part[0]) and held & self.accepted(part[1]) and not self.vetoed(part)
         if not suppliers and certified and held & self.accepted(self.asker) and not unknown:
@@ -165,7 +170,7 @@ class Model:
         return "accepted" if closed and all(closed) else "finding"
 
     def upstream(self, product: str) -> dict[Part, str]:
-        return {part: self.result(part, product) for part in closure([(product, self.asker)], self.inside)}
+        return {part: self.result(part, product) for part in self.parts_of(product)}
 
     # Recalls and screening.
 

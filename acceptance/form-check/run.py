@@ -136,7 +136,10 @@ class Trial:
         faults = [f"{peer} is at {version}, not {wanted[peer]}" for peer, version in versions.items() if version < wanted[peer] or version > wanted[peer] and "as_of" in request]
         members = {peer: history[peer][version] for peer, version in versions.items()}
         narrow = {peer for peer in members if "narrow" in members[peer].habits | self.nodes.latest(peer).habits}
-        model = Model(members, asker, request["today"], self.nodes.silent() | (narrow if asker == self.nodes.names[0] else set()))
+        unread = self.nodes.silent() | (narrow if asker == self.nodes.names[0] else set())
+        if request["form"] in ("recalls", "screen"):  # A copy of the last release can't follow lots, and its partner can.
+            unread |= {each["peer"] for each in answer["missing"] if each["reason"] == "unknown_relation" and self.nodes.hosts(each["peer"]) & self.nodes.earlier}
+        model = Model(members, asker, request["today"], unread)
         faults += judge.faults(model, request, answer)
         self.counts.update({request["form"]: 1, answer["status"]: 1, "rows": len(answer["rows"]), "passed": answer["findings"] == 0, "confirmed": answer["stats"].get("confirmed", 0)})
         if faults:
