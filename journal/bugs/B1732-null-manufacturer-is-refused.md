@@ -19,3 +19,4 @@ The mend of B1528 takes every null for a blank name, though many programs write 
 
 A bought sub-assembly whose maker is an empty field of a database is written in just the same way. To take the null for "ours" would let it pass on the member's site certificate, as in B1528.
 To take a null for "ours" where the document's own product has one too was considered. But the tool of B1528 writes its product in that way as well. The two documents have the same bytes, so only the user can tell them apart.
+To import the sub-assembly without listing it in `part`, so that it is a finding until its owner does, was considered too. But lists of parts often have bought ones, so that listing tells nothing.

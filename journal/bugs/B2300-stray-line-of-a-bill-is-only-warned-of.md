@@ -13,4 +13,4 @@ The node notes the assembly in `stray_assembly`, in the same write. The peer's s
 
 ## What has no fix
 
-The write can't be refused, since facts may come in any order, and two conformance checks save such lines. No audit can fail for it, since nothing says which assembly was meant: see [the limits](../../docs/limits.md#what-only-the-author-knows).
+The write can't be refused, since facts may come in any order, and two conformance checks save such lines. No audit can fail for it, since nothing says which assembly was meant: that is open, as [B2743](B2743-posted-line-of-an-unknown-assembly.md).

@@ -13,10 +13,10 @@ An independent test saw each on real nodes, after [the contract](../../docs/load
 | `="revoked"` in a describing column | It was not taken for that word | Refused |
 | A short or unparsable row above the header | It was passed over | Refused, if it begins with one of the peer's parts |
 | `31-DEC-12`, Oracle's day for "no end", on a line with no first day | The line was dropped | Refused, as the other days for "no end" are |
-| `only."Revoked on" = ""`, with that column in `ignore` too | The site's certificate covers the part | The same: the mapping says that such rows withdraw nothing |
+| `only."Revoked on" = ""`, with that column in `ignore` too | The site's certificate covers the part | Refused: see [B2740](B2740-ignored-filter-hides-a-withdrawal.md) |
 | A title row `Base quantity,100` | It is passed over | The same. Only its words tell it from `Plant,1000`, and a title must be taken |
 | An SBOM's properties `Menge`, `count` or `erp:alternate` | They were not read | They are still not read, and the import names them |
 
-The last three are in [the limits](../../docs/limits.md#what-only-the-author-knows).
+The last two are open, as [B2741](B2741-base-quantity-in-a-title.md) and [B2742](B2742-unknown-properties-of-an-sbom.md).
 To refuse every unknown property, as the contract does with columns, would stop the imports of 0.3.0's users, since generators write their own on every component.
 A left-out row that is one slip of the hand from a part is not refused: drafts are left out too, and a new part's number is usually one digit from an old one's.

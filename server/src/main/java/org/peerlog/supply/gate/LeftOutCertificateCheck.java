@@ -40,7 +40,7 @@ final class LeftOutCertificateCheck implements GateCheck {
   private static final String COLUMNS = "[part: text, standard: text, expires: text]";
   private static final String ADVICE =
       "Read such rows as revocations, with a section for revoked that names the register"
-          + " (docs/loading.md), or if they withdraw nothing, name their column in ignore too";
+          + " (docs/loading.md), or if they withdraw nothing, list their value in not_withdrawn";
 
   @Override
   public Check name() {
@@ -157,8 +157,8 @@ final class LeftOutCertificateCheck implements GateCheck {
       notes.problem(
           file,
           ("the mapping leaves out the %s of %s, %s, but a stored one would go on counting. Send"
-               + " the whole table with sync, or if such rows withdraw nothing, name their column"
-               + " in ignore too")
+                  + " the whole table with sync, or if such rows withdraw nothing, list their value"
+                  + " in not_withdrawn")
               .formatted(relation.replace('_', ' '), leftOut[0], leftOut[1]));
     }
   }

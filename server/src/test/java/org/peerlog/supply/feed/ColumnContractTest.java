@@ -190,7 +190,8 @@ class ColumnContractTest {
           bom | only.Use = P, skip.Use = T | BILL,Use/A,Q,acme,1,N | Use is "N", which the mapping file does not list
           bom | only.Use = P, skip.Use = T, ignore = Use | BILL,Use/A,Q,acme,1,N | does not list
           bom | only.Use = P | BILL,Use/A,Q,acme,1,N | does not list
-          bom | only.Use = P, ignore = Use | BILL,Use/A,P,acme,1,P/A,Q,acme,1,N | 1
+          bom | only.Use = P, ignore = Use | BILL,Use/A,P,acme,1,P/A,Q,acme,1,N | does not list
+          bom | only.Gone = "", ignore = Gone | BILL,Gone/A,P,acme,1,/A,Q,acme,1,2020-01-01 | 1
           bom | skip.Use = T | BILL,Use/A,Q,acme,1,N | does not list
           bom | skip.Use = T | BILL,Use/A,P,acme,1,/A,Q,acme,1,T | 1
           bom | skip.part = Total | BILL/A,P,acme,1/,Total,,1 | 1
@@ -198,7 +199,9 @@ class ColumnContractTest {
           certificate | skip.Status = Withdrawn | CERT,Status/A,ROW,Gesperrt | does not list
           certificate | only.Status = Valid, skip.Status = Old | CERT,Status/A,ROW,Gesperrt | does not list
           site_certificate | only.Status = Valid | SITES,Status/SITE,Valid/SITE,Lapsed | line 2 has the same row
-          site_certificate | only.Plant = 1, ignore = Plant | SITES,Plant/SITE,1/SITE,2 | 1
+          site_certificate | only.Plant = 1, ignore = Plant | SITES,Plant/SITE,1/SITE,2 | line 2 has the same row
+          site_certificate | only.Plant = 1, not_withdrawn.Plant = 2 | SITES,Plant/SITE,1/SITE,2 | 1
+          site_certificate | only.Plant = 1, not_withdrawn.Plant = 2 | SITES,Plant/SITE,1/SITE,3 | line 2 has the same row
           waiver | only.State = OK | part,maker,reason,by,until,State/A,acme,r,QA,2099-01-01,Void/A,acme,r,QA,2099-01-01,OK | line 2 has the same row
           waiver | only.State = OK | part,maker,reason,by,until,State/B,acme,r,QA,2099-01-01,Void/A,acme,r,QA,2099-01-01,OK | 1
           raw | only.Type = single | part,Type/A,single/B,assembly | 1

@@ -35,8 +35,8 @@ final class ApprovalStates {
         && first.isTaken != isTaken) {
       throw new BadFieldException(
           ("line %d has the same row, and the mapping takes one and leaves the other out; export"
-                  + " only each row's last state, or if the column that parts them withdraws"
-                  + " nothing, name it in ignore too")
+                  + " only each row's last state, or if the value that parts them withdraws"
+                  + " nothing, list it in not_withdrawn")
               .formatted(first.number));
     }
   }

@@ -18,6 +18,7 @@ import java.util.Set;
  * @param skips by the file's column, the values whose rows are left out
  * @param kept by the file's column, the only values whose rows are taken
  * @param made by the file's column, the values of the lines whose parts the peer makes
+ * @param notWithdrawn by the file's column, the values whose lines, if left out, withdraw nothing
  * @param ignored the file's columns that are known not to matter
  * @param conversions by the canonical name of a unit
  * @param repeated {@code sum}, {@code one}, or empty if repeated lines are a mistake
@@ -40,6 +41,7 @@ record Layout(
     Map<String, Set<String>> skips,
     Map<String, Set<String>> kept,
     Map<String, Set<String>> made,
+    Map<String, Set<String>> notWithdrawn,
     Set<String> ignored,
     Map<String, Conversion> conversions,
     String repeated,

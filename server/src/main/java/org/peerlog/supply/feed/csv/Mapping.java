@@ -56,7 +56,7 @@ final class Mapping {
           """
           file = "", header = [], columns {}, defaults {}, skip {}, only {}, made {}, ignore = []
           units {}, repeated = "", product_level = 0, skip_inside_members_parts = false
-          cumulative = false
+          cumulative = false, not_withdrawn {}
           """);
 
   private static final Config FRAME =
@@ -241,6 +241,7 @@ final class Mapping {
         entries(section.getConfig("skip"), fields),
         entries(section.getConfig("only"), fields),
         entries(section.getConfig("made"), fields),
+        entries(section.getConfig("not_withdrawn"), fields),
         texts(section, "ignore").stream().map(ColumnNames::canonical).collect(toSet()),
         conversions(section.getConfig("units")),
         read(section, "repeated", text -> text.matches("|sum|one") ? text : null, "sum or one"),

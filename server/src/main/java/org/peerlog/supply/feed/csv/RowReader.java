@@ -53,6 +53,9 @@ final class RowReader {
   /** By place, the values of the lines whose parts the peer makes. */
   private final Map<Integer, Set<String>> made;
 
+  /** By place, the values whose lines withdraw nothing. */
+  private final Map<Integer, Set<String>> notWithdrawn;
+
   private final List<RowFilter> filters = new ArrayList<>();
   private final LeftOutLines leftOut = new LeftOutLines();
 
@@ -76,6 +79,7 @@ final class RowReader {
     Map<Integer, Set<String>> skips = byPlace(layout.skips());
     Map<Integer, Set<String>> kept = byPlace(layout.kept());
     this.made = byPlace(layout.made());
+    this.notWithdrawn = byPlace(layout.notWithdrawn());
     var tested = new BitSet();
     Stream.of(skips, kept, made).forEach(lists -> lists.keySet().forEach(tested::set));
     if (unitPlaces.isEmpty() && Sheet.dropsUnits(sheet.relation(), columns)) {
@@ -208,14 +212,16 @@ final class RowReader {
   }
 
   /**
-   * To name a filter's column in {@code ignore} says that its values withdraw nothing. A register
-   * may give the day of a revocation as the last day, so an expiry does not outweigh that word.
+   * A register may give the day of a revocation as the last day, so an expiry does not outweigh
+   * that word.
    */
   private boolean mayWithdraw(RowFilter filter) {
     String field = csv.value(filter.place);
     return filter.leavesOut(field)
         && (ColumnContract.isWithdrawal(field)
-            || !(contract.isIgnored(filter.place) || used.get(filter.place) || hasExpired()));
+            || !(notWithdrawn.getOrDefault(filter.place, Set.of()).contains(field)
+                || used.get(filter.place)
+                || hasExpired()));
   }
 
   private boolean isRegister() {
@@ -309,7 +315,8 @@ final class RowReader {
     boolean isOpen =
         kept == null
             ? isNamedInIgnore(place) || used.get(place) || contract.onlyDescribes(place)
-            : skipped == null && (isNamedInIgnore(place) || sheet.isLossSafe());
+            : skipped == null
+                && (sheet.isLossSafe() || (isNamedInIgnore(place) && kept.equals(Set.of(""))));
     if (skipped != null || kept != null) {
       filters.add(
           new RowFilter(
@@ -367,6 +374,7 @@ final class RowReader {
     wanted.addAll(layout.skips().keySet());
     wanted.addAll(layout.kept().keySet());
     wanted.addAll(layout.made().keySet());
+    wanted.addAll(layout.notWithdrawn().keySet());
     for (Column column : columns) {
       String name = column.name();
       if (column.byDefault() == null
