@@ -40,6 +40,8 @@ def faults(model: Model, request: Json, answer: Json) -> list[str]:
     found += difference("versions", set(answer["versions"]) - missing - {CERTIFIER}, peers - missing)
     if (answer["status"] == "complete") == bool(missing):
         found.append(f"the status is {answer['status']}")
+    if not missing and any(row.get("Settled") == "no" for row in rows):
+        found.append("a row of a complete answer is not settled")
     if len(set(map(str, rows))) < len(rows):
         found.append("a row is repeated")
     if (answer["findings"] == 0) == any(row["Result"] not in ("pass", "accepted") for row in rows):
@@ -47,15 +49,23 @@ def faults(model: Model, request: Json, answer: Json) -> list[str]:
     return found + FORMS[request["form"]](model, request, rows, answer)
 
 
-def unsettled(model: Model, rows: list[Json]) -> set[Part]:
-    """An incomplete audit may doubt a part until it has seen something raw inside it."""
-    doubted = {(row["Part"], row["Maker"]) for row in rows if (row["Result"], row["Settled"]) == ("finding", "no")}
-    return set(filter(model.in_doubt, doubted))
+def differences(answer: Json, fresh: Json) -> list[str]:
+    """Kept tables change no row, version or verdict."""
+    found = difference("beside a fresh one, the rows", map(str, answer["rows"]), map(str, fresh["rows"]))
+    found += difference("beside a fresh one, missing", *([(each["peer"], each["reason"]) for each in one["missing"]] for one in (answer, fresh)))
+    found += [f"a fresh one's {name} is {fresh.get(name)}, not {answer.get(name)}" for name in ("versions", "epochs", "findings", "accepted", "values") if answer.get(name) != fresh.get(name)]
+    return found + ["a fresh one used kept tables"] * bool(fresh["stats"].get("confirmed"))
+
+
+def unsettled(model: Model, rows: list[Json]) -> dict[Part, str]:
+    """An incomplete audit may doubt a part, and its waiver, until it has seen something raw inside it."""
+    doubted = {(row["Part"], row["Maker"]): row["Result"] for row in rows if row["Result"] != "pass" and row["Settled"] == "no"}
+    return {part: result for part, result in doubted.items() if model.readable(part[1]) and model.in_doubt(part)}
 
 
 def upstream(model: Model, request: Json, rows: list[Json], answer: Json) -> list[str]:
     wanted = model.upstream(request["parameters"]["part"])
-    wanted |= dict.fromkeys(unsettled(model, rows), "finding")
+    wanted |= unsettled(model, rows)
     found = difference("rows", (((row["Part"], row["Maker"]), row["Result"]) for row in rows), wanted.items())
     return found + difference("counts", [(len(rows), answer["findings"])], [(len(wanted), list(wanted.values()).count("finding"))])
 

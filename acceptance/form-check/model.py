@@ -53,7 +53,7 @@ class Model:
 
     def __init__(self, members: Mapping[str, Member], asker: str, today: str, unread: set[str]) -> None:
         self.members, self.asker, self.today, self.unread = members, asker, today, unread
-        self.index: dict[tuple[str, str], dict[Any, list[Row]]] = {}
+        self.index: dict[tuple[str, str, int], dict[Any, list[Row]]] = {}
         self.only_loops = cache(self._only_loops)
         self.inside = cache(self._inside)
         self.parts_of = cache(self._parts_of)
@@ -61,12 +61,12 @@ class Model:
     def rows(self, member: str, relation: str) -> frozenset[Row]:
         return self.members[member].facts.get(relation, frozenset())
 
-    def about(self, member: str, relation: str, first: str) -> list[Row]:
-        if (member, relation) not in self.index:
-            self.index[member, relation] = defaultdict(list)
+    def about(self, member: str, relation: str, value: str, column: int = 0) -> list[Row]:
+        if (member, relation, column) not in self.index:
+            self.index[member, relation, column] = defaultdict(list)
             for row in self.rows(member, relation):
-                self.index[member, relation][row[0]].append(row)
-        return self.index[member, relation].get(first, [])
+                self.index[member, relation, column][row[column]].append(row)
+        return self.index[member, relation, column].get(value, [])
 
     def has(self, member: str, habit: str) -> bool:
         return habit in self.members[member].habits
@@ -95,7 +95,7 @@ class Model:
 
     def non_members(self, part: Part, product: str) -> set[str]:
         """Those from which the member buys that number for the product."""
-        bought = [row for row in self.rows(part[1], "bom") if row[1] == part[0] and self.about(part[1], "outside", row[2])]
+        bought = [row for row in self.about(part[1], "bom", part[0], column=1) if self.about(part[1], "outside", row[2])]
         return {row[2] for row in bought if (row[0], part[1]) in self.parts_of(product)}
 
     def is_raw(self, part: Part) -> bool:
@@ -108,10 +108,8 @@ class Model:
         return all(self.has_bill(each) and not self.is_raw(each) for each in closure([part], self.inside))
 
     def in_doubt(self, part: Part) -> bool:
-        """Whether its bill leads to a member that can't be read, and to no other end."""
-        below = closure([part], self.inside)
-        read = {each for each in below if self.readable(each[1])}
-        return read != below and not any(map(self.is_raw, read))
+        """Whether its bill leads to nothing raw that can be read."""
+        return not any(self.readable(each[1]) and self.is_raw(each) for each in closure([part], self.inside))
 
     def contents_unknown(self, part: Part, product: str) -> bool:
         """A loop is found in the parts that are inside the product, and not in the product too."""
@@ -161,7 +159,7 @@ class Model:
         certified = self.about(part[1], "part", part[0]) and held & self.accepted(part[1]) and not self.vetoed(part)
         if not suppliers and certified and held & self.accepted(self.asker) and not unknown:
             return "pass"
-        if self.is_revoked(part) and not (certified and not suppliers) or unknown and (not suppliers or self.has_bill(part)):
+        if self.is_revoked(part) or unknown and (not suppliers or self.has_bill(part)):
             return "finding"
         waived = {row[1] for row in self.about(self.asker, "waiver", part[0]) if row[4] >= self.today and row[5] in ("", product)}
         if part[1] in waived:
@@ -188,7 +186,11 @@ class Model:
         return closure([Lot(product, self.asker, self.asker, key(lot), self.asker)], self.contents)
 
     def untraceable(self, lot: Lot, product: str) -> bool:
-        return self.contents_unknown((lot.part, lot.holder), product) or self.has(lot.holder, "old")
+        """Earlier rules do not say which parts are raw, so a loop through them is found only in their own part."""
+        part = (lot.part, lot.holder)
+        if self.readable(lot.holder) and self.only_loops(part) and any(self.has(member, "old") for _, member in closure([part], self.inside)):
+            return self.has(lot.holder, "old")
+        return self.contents_unknown(part, product) or self.has(lot.holder, "old")
 
     def starts(self) -> set[tuple[str, str, str]]:
         shipped = {(part, key(lot), customer) for part, lot, customer, _ in self.rows(self.asker, "shipment")}
@@ -204,8 +206,8 @@ class Model:
                 if self.untraceable(lot, start[0]):
                     found.add((*start, lot.part, lot.maker, "", "", "", "unknown"))
                 for issuer in filter(self.readable, {lot.holder, lot.buyer, self.asker}):
-                    for notice, part, maker, named, _, day in self.rows(issuer, "notice"):
-                        if part == lot.part and maker in (lot.maker, lot.holder) and day <= self.today:
+                    for notice, part, maker, named, _, day in self.about(issuer, "notice", lot.part, column=1):
+                        if maker in (lot.maker, lot.holder) and day <= self.today:
                             sure = key(named) in (lot.lot, "*")
                             if sure or lot.lot == "*":
                                 found.add((*start, part, lot.maker, lot.lot, notice, issuer, "affected" if sure else "possibly affected"))

@@ -2,15 +2,16 @@
 """Asks real nodes for every form, among random writes and faults, and compares each answer with a plain model. Exits with 1 if any differs."""
 
 import argparse
+import contextlib
 import json
 import pickle
 import random
-import signal
 import sys
 import tempfile
 import threading
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "cases"))
@@ -18,6 +19,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "cases"))
 import judge
 from cluster import Refused
 from consortium import DAYS, TOPICS, Generator
+from faults import Faults
 from judge import Json
 from model import CERTIFIER, Model
 from nodes import Nodes
@@ -33,12 +35,13 @@ class Trial:
         self.askers = [nodes.names[0], self.random.choice([name for name in nodes.names[1:] if name not in old])]
         self.past: list[dict[str, int]] = []
         self.writing = threading.Lock()
+        self.is_writing = False
 
     def run(self) -> None:
         for peer in self.nodes.cluster.peers:
             if not any(self.write(peer, self.generator.peer(peer)) for _ in range(50)):
                 raise RuntimeError(f"{peer} refuses all that is drawn for it")
-        steps = [self.change] * 6 + [self.change_and_undo, self.ask_while_writing] + [getattr(self, fault) for fault in self.options.faults]
+        steps = [self.change] * 6 + [self.change_and_undo, self.ask_while_writing] + [partial(self.suffer, fault) for fault in self.options.faults]
         for _ in range(self.options.steps):
             self.ask_some()
             self.random.choice(steps)()
@@ -76,7 +79,7 @@ class Trial:
                 if (after := self.generator.changed(peer, before)).habits == before.habits:
                     self.write(peer, after)
 
-        done = threading.Event()
+        done, self.is_writing = threading.Event(), True
         threads = [threading.Thread(target=write), threading.Thread(target=self.ask_some), threading.Thread(target=self.ask_some)]
         for thread in threads:
             thread.start()
@@ -84,25 +87,18 @@ class Trial:
             thread.join()
         done.set()
         threads[0].join()
+        self.is_writing = False
 
-    def outage(self, how: signal.Signals, count: int) -> None:
-        """Neighbours go out together, so that a peer falls silent. The certifier does not, since what then passes is not defined."""
-        nodes = list(self.nodes.cluster.nodes)
-        first = self.random.randrange(len(nodes))
-        out = {nodes[(first + step) % len(nodes)] for step in range(count)}
-        if self.nodes.hosts(CERTIFIER) <= out:
-            return
-        for node in out:
-            self.nodes.stop(node, how)
-        self.counts[f"{how.name} of {count}"] += 1
-        self.ask_some(3)
-        self.nodes.bring_back()
+    def suffer(self, fault: str) -> None:
+        def change() -> None:
+            for _ in range(3):
+                self.change()
+                self.ask_some()
 
-    def pause(self) -> None:
-        self.outage(signal.SIGSTOP, self.random.choice([1, 2]))
-
-    def kill(self) -> None:
-        self.outage(self.random.choice([signal.SIGKILL, signal.SIGTERM]), self.random.choice([1, 2]))
+        self.counts[fault] += 1
+        with contextlib.contextmanager(getattr(Faults(self.nodes, self.random, change), fault))():
+            self.past = [each for each in self.past if all(version in self.nodes.history[peer] for peer, version in each.items())]
+            self.ask_some(3 if self.nodes.silent() else 8)
 
     def request(self) -> Json:
         part = f"P{self.random.randrange(3)}"
@@ -111,11 +107,9 @@ class Trial:
             ("upstream", {"part": part}), ("upstream", {"part": part}), ("portfolio", {}), ("products", {}), ("recalls", {}),
             ("recalls", {"part": part, "lot": self.random.choice(["L1", "l2 ", "*", "L9"])}), ("screen", {"topic": topic}), ("screen", {"topic": topic, "part": part}),
         ])  # fmt: skip
-        request = {"form": form, "parameters": parameters, "today": self.random.choice(DAYS + [DAYS[2]] * 5), "deadline_ms": 4000 if self.nodes.silent() else 30_000}
+        request = {"form": form, "parameters": parameters, "today": self.random.choice(DAYS + [DAYS[2]] * 5), "deadline_ms": 4000 if self.nodes.silent() else self.random.choice([30_000, 600_000])}
         if self.past and self.random.random() < 0.15:
             request["as_of"] = self.random.choice(self.past)
-        if self.options.fresh and self.random.random() < 0.1:
-            request["fresh"] = True
         return request
 
     def ask_some(self, count: int = 8) -> None:
@@ -141,6 +135,8 @@ class Trial:
             unread |= {each["peer"] for each in answer["missing"] if each["reason"] == "unknown_relation" and self.nodes.hosts(each["peer"]) & self.nodes.earlier}
         model = Model(members, asker, request["today"], unread)
         faults += judge.faults(model, request, answer)
+        if self.options.fresh and not self.is_writing and self.random.random() < 0.3:
+            faults += judge.differences(answer, self.nodes.ask(asker, copy, request | {"fresh": True}))
         self.counts.update({request["form"]: 1, answer["status"]: 1, "rows": len(answer["rows"]), "passed": answer["findings"] == 0, "confirmed": answer["stats"].get("confirmed", 0)})
         if faults:
             self.counts["WRONG"] += 1
