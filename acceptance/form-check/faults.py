@@ -98,7 +98,18 @@ class Faults:
         if place := re.search("--go-on-from ([0-9a-f-]+)", eventually(met, 120).get("reason", "")):
             owner, authority = self.cluster.folder / "owners" / peer, self.cluster.folder / "authority"
             folders = [self.cluster.node_folder(node) for node in (primary, replica)]
-            peerlog("owner", "place", owner, peer, "--primary", folders[0], "--replica", folders[1], "--go-on-from", place[1])
+            peerlog(
+                "owner",
+                "place",
+                owner,
+                peer,
+                "--primary",
+                folders[0],
+                "--replica",
+                folders[1],
+                "--go-on-from",
+                place[1],
+            )
             peerlog("authority", "place", authority, owner / "placement.txt")
             for folder in folders:
                 peerlog("member", "install", folder, authority / "directory.txt")

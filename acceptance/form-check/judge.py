@@ -10,7 +10,11 @@ Json = dict[str, Any]
 
 def difference(what: str, got: Iterable[Any], wanted: Iterable[Any]) -> list[str]:
     got, wanted = set(got), set(wanted)
-    return [f"{what} {label} {sorted(rows)[:4]} ({len(rows)})" for label, rows in [("LACKS", wanted - got), ("has too many:", got - wanted)] if rows]
+    return [
+        f"{what} {label} {sorted(rows)[:4]} ({len(rows)})"
+        for label, rows in [("LACKS", wanted - got), ("has too many:", got - wanted)]
+        if rows
+    ]
 
 
 def subjects(model: Model, request: Json) -> set[str]:
@@ -27,9 +31,15 @@ def starts(model: Model, request: Json) -> set[tuple[str, str, str]]:
 def needed(model: Model, request: Json) -> set[str]:
     """The peers without which the answer can't be complete."""
     if request["form"] in ("recalls", "screen"):
-        lots = starts(model, request) if request["form"] == "recalls" else {(each, "*", "") for each in subjects(model, request)}
+        lots = (
+            starts(model, request)
+            if request["form"] == "recalls"
+            else {(each, "*", "") for each in subjects(model, request)}
+        )
         return {model.asker} | {lot.holder for start in lots for lot in model.contained(*start[:2])}
-    return {model.asker} | {member for _, member in closure([(each, model.asker) for each in subjects(model, request)], model.inside)}
+    return {model.asker} | {
+        member for _, member in closure([(each, model.asker) for each in subjects(model, request)], model.inside)
+    }
 
 
 def faults(model: Model, request: Json, answer: Json) -> list[str]:
@@ -52,14 +62,23 @@ def faults(model: Model, request: Json, answer: Json) -> list[str]:
 def differences(answer: Json, fresh: Json) -> list[str]:
     """Kept tables change no row, version or verdict."""
     found = difference("beside a fresh one, the rows", map(str, answer["rows"]), map(str, fresh["rows"]))
-    found += difference("beside a fresh one, missing", *([(each["peer"], each["reason"]) for each in one["missing"]] for one in (answer, fresh)))
-    found += [f"a fresh one's {name} is {fresh.get(name)}, not {answer.get(name)}" for name in ("versions", "epochs", "findings", "accepted", "values") if answer.get(name) != fresh.get(name)]
+    found += difference(
+        "beside a fresh one, missing",
+        *([(each["peer"], each["reason"]) for each in one["missing"]] for one in (answer, fresh)),
+    )
+    found += [
+        f"a fresh one's {name} is {fresh.get(name)}, not {answer.get(name)}"
+        for name in ("versions", "epochs", "findings", "accepted", "values")
+        if answer.get(name) != fresh.get(name)
+    ]
     return found + ["a fresh one used kept tables"] * bool(fresh["stats"].get("confirmed"))
 
 
 def unsettled(model: Model, rows: list[Json]) -> dict[Part, str]:
     """An incomplete audit may doubt a part, and its waiver, until it has seen something raw inside it."""
-    doubted = {(row["Part"], row["Maker"]): row["Result"] for row in rows if row["Result"] != "pass" and row["Settled"] == "no"}
+    doubted = {
+        (row["Part"], row["Maker"]): row["Result"] for row in rows if row["Result"] != "pass" and row["Settled"] == "no"
+    }
     return {part: result for part, result in doubted.items() if model.readable(part[1]) and model.in_doubt(part)}
 
 
@@ -67,7 +86,9 @@ def upstream(model: Model, request: Json, rows: list[Json], answer: Json) -> lis
     wanted = model.upstream(request["parameters"]["part"])
     wanted |= unsettled(model, rows)
     found = difference("rows", (((row["Part"], row["Maker"]), row["Result"]) for row in rows), wanted.items())
-    return found + difference("counts", [(len(rows), answer["findings"])], [(len(wanted), list(wanted.values()).count("finding"))])
+    return found + difference(
+        "counts", [(len(rows), answer["findings"])], [(len(wanted), list(wanted.values()).count("finding"))]
+    )
 
 
 def portfolio(model: Model, _request: Json, rows: list[Json], _answer: Json) -> list[str]:
@@ -75,9 +96,16 @@ def portfolio(model: Model, _request: Json, rows: list[Json], _answer: Json) -> 
     got: dict[Row, str] = {}
     for row in sorted(rows, key=lambda row: row["Result"]):
         got |= {(product, row["Part"], row["Maker"]): row["Result"] for product in row["Products"].split(", ")}
-    wanted = {(product, *part): result for product in model.products() for part, result in model.upstream(product).items() if result != "pass"}
+    wanted = {
+        (product, *part): result
+        for product in model.products()
+        for part, result in model.upstream(product).items()
+        if result != "pass"
+    }
     doubted = unsettled(model, rows)
-    return difference("rows", got.items(), (wanted | {each: result for each, result in got.items() if each[1:] in doubted}).items())
+    return difference(
+        "rows", got.items(), (wanted | {each: result for each, result in got.items() if each[1:] in doubted}).items()
+    )
 
 
 def products(model: Model, _request: Json, rows: list[Json], _answer: Json) -> list[str]:
@@ -87,7 +115,9 @@ def products(model: Model, _request: Json, rows: list[Json], _answer: Json) -> l
         waits = {member for _, member in audit if not model.readable(member)}
         most = sum(result == "finding" and member not in model.unread for (_, member), result in audit.items())
         named = set(filter(None, row["WaitingFor"].split(", ")))
-        asks_certifier = any(model.readable(member) and model.members[member].habits & {"certifier", "bans"} for _, member in audit)
+        asks_certifier = any(
+            model.readable(member) and model.members[member].habits & {"certifier", "bans"} for _, member in audit
+        )
         if named != waits and not (asks_certifier and named > waits):
             found.append(f"{row} should wait for {waits}")
         elif (row["Result"], row["Findings"]) != ("fail" if most else "unknown" if waits else "pass", most):
@@ -105,8 +135,14 @@ def recalls(model: Model, request: Json, rows: list[Json], _answer: Json) -> lis
 
 def screen(model: Model, request: Json, rows: list[Json], answer: Json) -> list[str]:
     wanted, values = model.screen(request["parameters"]["topic"], subjects(model, request))
-    got = {(product, row["Part"], row["Maker"], key(row["Value"]), row["List"], row["Status"]) for row in rows for product in row["Products"].split(", ")}
-    return difference("rows", got, wanted) + difference("values", ((key(value), count) for value, count in answer["values"].items()), values.items())
+    got = {
+        (product, row["Part"], row["Maker"], key(row["Value"]), row["List"], row["Status"])
+        for row in rows
+        for product in row["Products"].split(", ")
+    }
+    return difference("rows", got, wanted) + difference(
+        "values", ((key(value), count) for value, count in answer["values"].items()), values.items()
+    )
 
 
 FORMS = {"upstream": upstream, "portfolio": portfolio, "products": products, "recalls": recalls, "screen": screen}

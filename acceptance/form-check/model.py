@@ -95,7 +95,9 @@ class Model:
 
     def non_members(self, part: Part, product: str) -> set[str]:
         """Those from which the member buys that number for the product."""
-        bought = [row for row in self.about(part[1], "bom", part[0], column=1) if self.about(part[1], "outside", row[2])]
+        bought = [
+            row for row in self.about(part[1], "bom", part[0], column=1) if self.about(part[1], "outside", row[2])
+        ]
         return {row[2] for row in bought if (row[0], part[1]) in self.parts_of(product)}
 
     def is_raw(self, part: Part) -> bool:
@@ -115,7 +117,9 @@ class Model:
         """A loop is found in the parts that are inside the product, and not in the product too."""
         if not self.readable(part[1]):
             return True
-        return not self.is_raw(part) and (not self.has_bill(part) or self.only_loops(part) and part != (product, self.asker))
+        return not self.is_raw(part) and (
+            not self.has_bill(part) or self.only_loops(part) and part != (product, self.asker)
+        )
 
     # The audit.
 
@@ -134,15 +138,26 @@ class Model:
         number, member = part
         held = self.site_standards(part, member)
         for _, standard, expires, issued in self.about(member, "certificate", number):
-            ended = any(day >= issued and (other == standard or {other, standard} <= AS9100) for _, other, day in self.revocations(part))
+            ended = any(
+                day >= issued and (other == standard or {other, standard} <= AS9100)
+                for _, other, day in self.revocations(part)
+            )
             if issued <= self.today <= expires and not ended:
                 held.add(standard)
         if self.has(member, "certifier"):
-            held |= {row[2] for row in self.about(CERTIFIER, "issued", member) if row[1] == number and row[3] <= self.today <= row[4]}
+            held |= {
+                row[2]
+                for row in self.about(CERTIFIER, "issued", member)
+                if row[1] == number and row[3] <= self.today <= row[4]
+            }
         return held
 
     def is_revoked(self, part: Part) -> bool:
-        later = [row[3] for row in self.about(part[1], "certificate", part[0]) if row[1] in self.accepted(part[1]) and row[3] <= min(self.today, row[2])]
+        later = [
+            row[3]
+            for row in self.about(part[1], "certificate", part[0])
+            if row[1] in self.accepted(part[1]) and row[3] <= min(self.today, row[2])
+        ]
         return any(all(issued <= day for issued in later) for _, _, day in self.revocations(part))
 
     def vetoed(self, part: Part) -> bool:
@@ -161,7 +176,11 @@ class Model:
             return "pass"
         if self.is_revoked(part) or unknown and (not suppliers or self.has_bill(part)):
             return "finding"
-        waived = {row[1] for row in self.about(self.asker, "waiver", part[0]) if row[4] >= self.today and row[5] in ("", product)}
+        waived = {
+            row[1]
+            for row in self.about(self.asker, "waiver", part[0])
+            if row[4] >= self.today and row[5] in ("", product)
+        }
         if part[1] in waived:
             return "accepted"
         closed = [each in waived or self.site_standards(part, each) & self.accepted(self.asker) for each in suppliers]
@@ -188,7 +207,11 @@ class Model:
     def untraceable(self, lot: Lot, product: str) -> bool:
         """Earlier rules do not say which parts are raw, so a loop through them is found only in their own part."""
         part = (lot.part, lot.holder)
-        if self.readable(lot.holder) and self.only_loops(part) and any(self.has(member, "old") for _, member in closure([part], self.inside)):
+        if (
+            self.readable(lot.holder)
+            and self.only_loops(part)
+            and any(self.has(member, "old") for _, member in closure([part], self.inside))
+        ):
             return self.has(lot.holder, "old")
         return self.contents_unknown(part, product) or self.has(lot.holder, "old")
 
@@ -210,12 +233,26 @@ class Model:
                         if maker in (lot.maker, lot.holder) and day <= self.today:
                             sure = key(named) in (lot.lot, "*")
                             if sure or lot.lot == "*":
-                                found.add((*start, part, lot.maker, lot.lot, notice, issuer, "affected" if sure else "possibly affected"))
+                                found.add(
+                                    (
+                                        *start,
+                                        part,
+                                        lot.maker,
+                                        lot.lot,
+                                        notice,
+                                        issuer,
+                                        "affected" if sure else "possibly affected",
+                                    )
+                                )
         return found
 
     def declared(self, lot: Lot, topic: str) -> list[Row]:
         def of(part: str, maker: str) -> list[Row]:
-            return [row for row in self.about(lot.holder, "declaration", part) if row[1] == maker and key(row[2]) == key(topic)]
+            return [
+                row
+                for row in self.about(lot.holder, "declaration", part)
+                if row[1] == maker and key(row[2]) == key(topic)
+            ]
 
         return of(lot.part, lot.maker) or ([] if of(lot.part, lot.holder) else of("*", lot.maker))
 
@@ -235,6 +272,10 @@ class Model:
                     found.add((*about, "", "", "undeclared"))
                 for value in {key(row[3]) for row in declared}:
                     parts[value].add(about[1:])
-                    lists = [row[2] for row in self.rows(self.asker, "restricted") if (key(row[0]), key(row[1])) == (key(topic), value)]
+                    lists = [
+                        row[2]
+                        for row in self.rows(self.asker, "restricted")
+                        if (key(row[0]), key(row[1])) == (key(topic), value)
+                    ]
                     found |= {(*about, value, each, "restricted") for each in lists}
         return found, {value: len(each) for value, each in parts.items()}

@@ -22,10 +22,23 @@ class Nodes:
         self.names, self.earlier = names, earlier
         self.launchers = {False: default_launcher(), True: launcher_of(RELEASE_0_3_0)}
         (folder / "peers.txt").write_text("\n".join([*names, CERTIFIER]) + "\n")
-        init = ["cluster", "init", str(folder / "cluster"), "--peers", str(folder / "peers.txt"), "--nodes", str(count), "--base-port", str(free_ports(4 * count))]
+        init = [
+            "cluster",
+            "init",
+            str(folder / "cluster"),
+            "--peers",
+            str(folder / "peers.txt"),
+            "--nodes",
+            str(count),
+            "--base-port",
+            str(free_ports(4 * count)),
+        ]
         subprocess.run([self.launchers[bool(earlier)], *init], check=True, stdout=subprocess.DEVNULL)
         self.cluster = Cluster(folder / "cluster")
-        self.standard = {old: subprocess.check_output([launcher, "rules", "standard"], text=True) for old, launcher in self.launchers.items()}
+        self.standard = {
+            old: subprocess.check_output([launcher, "rules", "standard"], text=True)
+            for old, launcher in self.launchers.items()
+        }
         self.history: dict[str, dict[int, Member]] = {peer: {0: Member()} for peer in self.cluster.peers}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.out: set[str] = set()
@@ -74,19 +87,35 @@ class Nodes:
         """Raises `Refused` if the peer's checks object to the facts."""
         before = self.latest(peer)
         if wanted.habits != before.habits or self.version(peer) == 0:
-            rules = CERTIFIERS_RULES if peer == CERTIFIER else rules_of(wanted, self.standard["old" in wanted.habits], self.names)
-            self.write(peer, "PUT", "/rules?widen=true&discard_own_rules=true", rules, Member(before.facts, wanted.habits))
+            rules = (
+                CERTIFIERS_RULES
+                if peer == CERTIFIER
+                else rules_of(wanted, self.standard["old" in wanted.habits], self.names)
+            )
+            self.write(
+                peer, "PUT", "/rules?widen=true&discard_own_rules=true", rules, Member(before.facts, wanted.habits)
+            )
         if wanted.facts != before.facts:
             change: Json = {"if_version": self.version(peer)}
             for verb, more, fewer in [("add", wanted, before), ("remove", before, wanted)]:
-                change[verb] = {table: sorted(extra) for table, rows in more.facts.items() if (extra := rows - fewer.facts.get(table, frozenset()))}
-            flags = "" if self.cluster.peers[peer]["primary"] in self.earlier else "?skip_check=names,quantities,assemblies,revocations,outside,incomplete,excluded,makers&allow_withdrawals=true"
+                change[verb] = {
+                    table: sorted(extra)
+                    for table, rows in more.facts.items()
+                    if (extra := rows - fewer.facts.get(table, frozenset()))
+                }
+            flags = (
+                ""
+                if self.cluster.peers[peer]["primary"] in self.earlier
+                else "?skip_check=names,quantities,assemblies,revocations,outside,incomplete,excluded,makers&allow_withdrawals=true"
+            )
             self.write(peer, "POST", "/facts" + flags, json.dumps(change), wanted)
 
     def write(self, peer: str, method: str, path: str, body: str, after: Member) -> None:
         for _ in range(100):
             try:
-                version = self.cluster.call(peer, method, path, body.encode(), "text/plain" if method == "PUT" else "application/json")["version"]
+                version = self.cluster.call(
+                    peer, method, path, body.encode(), "text/plain" if method == "PUT" else "application/json"
+                )["version"]
                 break
             except Refused as refusal:
                 if refusal.status not in (429, 503):
@@ -101,9 +130,16 @@ class Nodes:
     def ask(self, peer: str, copy: str, request: Json) -> Json:
         for _ in range(40):
             try:
-                with self.cluster.request(peer, "POST", "/query", json.dumps(request).encode(), copy=copy, token="auditor") as response:
+                with self.cluster.request(
+                    peer, "POST", "/query", json.dumps(request).encode(), copy=copy, token="auditor"
+                ) as response:
                     lines = [json.loads(line) for line in response if line.strip()]
-                return {**lines[0], **lines[-1], "columns": next(line["columns"] for line in lines if "columns" in line), "rows": [row for line in lines for row in line.get("rows", [])]}
+                return {
+                    **lines[0],
+                    **lines[-1],
+                    "columns": next(line["columns"] for line in lines if "columns" in line),
+                    "rows": [row for line in lines for row in line.get("rows", [])],
+                }
             except Refused as refusal:
                 if refusal.status not in (429, 503):
                     raise

@@ -21,14 +21,16 @@ from cluster import Refused
 from consortium import DAYS, TOPICS, Generator
 from faults import Faults
 from judge import Json
-from model import CERTIFIER, Model
+from model import Model
 from nodes import Nodes
 
 
 class Trial:
     """One seed: a new consortium on the running nodes, and then its steps."""
 
-    def __init__(self, nodes: Nodes, seed: int, old: set[str], options: argparse.Namespace, counts: Counter[str]) -> None:
+    def __init__(
+        self, nodes: Nodes, seed: int, old: set[str], options: argparse.Namespace, counts: Counter[str]
+    ) -> None:
         self.nodes, self.seed, self.options, self.counts = nodes, seed, options, counts
         self.random = random.Random(seed)
         self.generator = Generator(seed, nodes.names, old, options.size)
@@ -41,7 +43,11 @@ class Trial:
         for peer in self.nodes.cluster.peers:
             if not any(self.write(peer, self.generator.peer(peer)) for _ in range(50)):
                 raise RuntimeError(f"{peer} refuses all that is drawn for it")
-        steps = [self.change] * 6 + [self.change_and_undo, self.ask_while_writing] + [partial(self.suffer, fault) for fault in self.options.faults]
+        steps = (
+            [self.change] * 6
+            + [self.change_and_undo, self.ask_while_writing]
+            + [partial(self.suffer, fault) for fault in self.options.faults]
+        )
         for _ in range(self.options.steps):
             self.ask_some()
             self.random.choice(steps)()
@@ -80,7 +86,11 @@ class Trial:
                     self.write(peer, after)
 
         done, self.is_writing = threading.Event(), True
-        threads = [threading.Thread(target=write), threading.Thread(target=self.ask_some), threading.Thread(target=self.ask_some)]
+        threads = [
+            threading.Thread(target=write),
+            threading.Thread(target=self.ask_some),
+            threading.Thread(target=self.ask_some),
+        ]
         for thread in threads:
             thread.start()
         for thread in threads[1:]:
@@ -97,7 +107,9 @@ class Trial:
 
         self.counts[fault] += 1
         with contextlib.contextmanager(getattr(Faults(self.nodes, self.random, change), fault))():
-            self.past = [each for each in self.past if all(version in self.nodes.history[peer] for peer, version in each.items())]
+            self.past = [
+                each for each in self.past if all(version in self.nodes.history[peer] for peer, version in each.items())
+            ]
             self.ask_some(3 if self.nodes.silent() else 8)
 
     def request(self) -> Json:
@@ -107,7 +119,12 @@ class Trial:
             ("upstream", {"part": part}), ("upstream", {"part": part}), ("portfolio", {}), ("products", {}), ("recalls", {}),
             ("recalls", {"part": part, "lot": self.random.choice(["L1", "l2 ", "*", "L9"])}), ("screen", {"topic": topic}), ("screen", {"topic": topic, "part": part}),
         ])  # fmt: skip
-        request = {"form": form, "parameters": parameters, "today": self.random.choice(DAYS + [DAYS[2]] * 5), "deadline_ms": 4000 if self.nodes.silent() else self.random.choice([30_000, 600_000])}
+        request = {
+            "form": form,
+            "parameters": parameters,
+            "today": self.random.choice(DAYS + [DAYS[2]] * 5),
+            "deadline_ms": 4000 if self.nodes.silent() else self.random.choice([30_000, 600_000]),
+        }
         if self.past and self.random.random() < 0.15:
             request["as_of"] = self.random.choice(self.past)
         return request
@@ -116,7 +133,11 @@ class Trial:
         self.past.append({peer: self.nodes.version(peer) for peer in self.nodes.cluster.peers})
         for _ in range(count):
             asker = self.random.choice(self.askers)
-            copies = [copy for copy in ["primary"] * 4 + ["replica"] if self.nodes.cluster.peers[asker][copy] not in self.nodes.out | self.nodes.earlier]
+            copies = [
+                copy
+                for copy in ["primary"] * 4 + ["replica"]
+                if self.nodes.cluster.peers[asker][copy] not in self.nodes.out | self.nodes.earlier
+            ]
             if copies:
                 self.ask(asker, self.random.choice(copies), self.request())
 
@@ -127,23 +148,47 @@ class Trial:
             history = dict(self.nodes.history)
         wanted = acknowledged | request.get("as_of", {})
         versions = wanted | answer["versions"]
-        faults = [f"{peer} is at {version}, not {wanted[peer]}" for peer, version in versions.items() if version < wanted[peer] or version > wanted[peer] and "as_of" in request]
+        faults = [
+            f"{peer} is at {version}, not {wanted[peer]}"
+            for peer, version in versions.items()
+            if version < wanted[peer] or version > wanted[peer] and "as_of" in request
+        ]
         members = {peer: history[peer][version] for peer, version in versions.items()}
         narrow = {peer for peer in members if "narrow" in members[peer].habits | self.nodes.latest(peer).habits}
         unread = self.nodes.silent() | (narrow if asker == self.nodes.names[0] else set())
-        if request["form"] in ("recalls", "screen"):  # A copy of the last release can't follow lots, and its partner can.
-            unread |= {each["peer"] for each in answer["missing"] if each["reason"] == "unknown_relation" and self.nodes.hosts(each["peer"]) & self.nodes.earlier}
+        if request["form"] in (
+            "recalls",
+            "screen",
+        ):  # A copy of the last release can't follow lots, and its partner can.
+            unread |= {
+                each["peer"]
+                for each in answer["missing"]
+                if each["reason"] == "unknown_relation" and self.nodes.hosts(each["peer"]) & self.nodes.earlier
+            }
         model = Model(members, asker, request["today"], unread)
         faults += judge.faults(model, request, answer)
         if self.options.fresh and not self.is_writing and self.random.random() < 0.3:
             faults += judge.differences(answer, self.nodes.ask(asker, copy, request | {"fresh": True}))
-        self.counts.update({request["form"]: 1, answer["status"]: 1, "rows": len(answer["rows"]), "passed": answer["findings"] == 0, "confirmed": answer["stats"].get("confirmed", 0)})
+        self.counts.update(
+            {
+                request["form"]: 1,
+                answer["status"]: 1,
+                "rows": len(answer["rows"]),
+                "passed": answer["findings"] == 0,
+                "confirmed": answer["stats"].get("confirmed", 0),
+            }
+        )
         if faults:
             self.counts["WRONG"] += 1
             saved = Path(self.options.keep) / f"{self.seed}-{self.counts['WRONG']}.pickle"
             if self.counts["WRONG"] < 40:
                 saved.write_bytes(pickle.dumps((members, asker, request, answer, model.unread)))
-                print(f"WRONG {saved.name}: {asker} {copy} {json.dumps(request)[:170]} out={self.nodes.out}", *faults[:5], sep="\n    ", flush=True)
+                print(
+                    f"WRONG {saved.name}: {asker} {copy} {json.dumps(request)[:170]} out={self.nodes.out}",
+                    *faults[:5],
+                    sep="\n    ",
+                    flush=True,
+                )
 
 
 def main() -> int:
@@ -174,7 +219,14 @@ def main() -> int:
         finally:
             nodes.close()
             for node in nodes.cluster.nodes:
-                print(*[line for line in (nodes.cluster.node_folder(node) / "node.log").open() if "ERROR" in line or "Exception" in line][:5], end="")
+                print(
+                    *[
+                        line
+                        for line in (nodes.cluster.node_folder(node) / "node.log").open()
+                        if "ERROR" in line or "Exception" in line
+                    ][:5],
+                    end="",
+                )
             print(f"seeds {options.seed} on:", dict(counts))
     return 1 if counts["WRONG"] else 0
 

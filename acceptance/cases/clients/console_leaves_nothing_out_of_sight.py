@@ -4,13 +4,18 @@ from _browser import certified, console, revoke_ore, shown
 from _clients import conclude
 
 LONG = "HOOK-" + "WITH-A-VERY-LONG-NAME-" * 3
-CATCH_DOWNLOAD = "URL.createObjectURL = blob => { blob.text().then(text => window.saved = text); return '#view=portfolio' }"
+CATCH_DOWNLOAD = (
+    "URL.createObjectURL = blob => { blob.text().then(text => window.saved = text); return '#view=portfolio' }"
+)
 
 
 def case() -> str | None:
     with console() as (cluster, page):
         bought = {"outside": [["Stickwell"]], "waiver": [["TAPE", "acme", "checked", "Dana", "2099-01-01"]]}
-        cluster.write("acme", add=certified(LONG) | bought | {"bom": [[LONG, "ORE", "smelt", 1], ["HOOK", "TAPE", "Stickwell", 1]]})
+        cluster.write(
+            "acme",
+            add=certified(LONG) | bought | {"bom": [[LONG, "ORE", "smelt", 1], ["HOOK", "TAPE", "Stickwell", 1]]},
+        )
         revoke_ore(cluster)
         hidden = []
         page.sign_in(cluster, "acme")
