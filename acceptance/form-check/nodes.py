@@ -103,11 +103,8 @@ class Nodes:
                     for table, rows in more.facts.items()
                     if (extra := rows - fewer.facts.get(table, frozenset()))
                 }
-            flags = (
-                ""
-                if self.cluster.peers[peer]["primary"] in self.earlier
-                else "?skip_check=names,quantities,assemblies,revocations,outside,incomplete,excluded,makers&allow_withdrawals=true"
-            )
+            flags = "?skip_check=names,quantities,assemblies,revocations,outside"
+            flags += "&allow_withdrawals=true" * (self.cluster.peers[peer]["primary"] not in self.earlier)
             self.write(peer, "POST", "/facts" + flags, json.dumps(change), wanted)
 
     def write(self, peer: str, method: str, path: str, body: str, after: Member) -> None:
