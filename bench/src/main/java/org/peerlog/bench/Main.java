@@ -14,6 +14,7 @@ import org.peerlog.bench.command.Sizes;
 import org.peerlog.bench.command.SmallOrigin;
 import org.peerlog.bench.command.Sync;
 import org.peerlog.bench.command.TestbedCommand;
+import org.peerlog.bench.command.Traces;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       Sync.class,
       Overload.class,
       Guards.class,
+      Traces.class,
       Restart.class,
       SmallOrigin.class,
       Compare.class,
