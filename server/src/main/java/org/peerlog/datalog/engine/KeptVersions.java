@@ -82,7 +82,7 @@ final class KeptVersions {
       this.versions = versions;
     }
 
-    /** All night every node has an entry for every portfolio, so old ones ask less often. */
+    /** All night every node has an entry for every long walk, so old ones ask less often. */
     private long reviewAt(long now) {
       long gap = Math.clamp((now - madeAt) / 2, REMINDER_MILLIS, LONGEST_REMINDER_MILLIS);
       return Math.min(expiresAt, now + gap);
