@@ -70,5 +70,5 @@ So at this size the last portfolio gains, and the median one and the total CPU d
 
 ## What is left
 
-- The catalogue and the roots still go through the general tables, so 400,000 products end with `limit` ([B917](bugs/B917-portfolio-without-a-product-list-ends-with-limit.md)). So does `expiring` with many dated makers ([B472](bugs/B472-expiring-outgrows-its-memory.md)).
+- The catalogue and the roots still go through the general tables, which has since been made to fit ([B917](bugs/B917-portfolio-without-a-product-list-ends-with-limit.md)). `expiring` with many dated makers still ends with `limit` ([B472](bugs/B472-expiring-outgrows-its-memory.md)).
 - Nothing is kept from one night to the next.

@@ -19,7 +19,7 @@ A cold audit took about 1,300 frames at 400 nodes, against a floor of 250. A por
 | an audit | with the next round, or as soon as 256 are due | one, or up to 8 full ones, so that both ends work at once |
 | over 4,096 calls, with more than two minutes left | at 256 calls, after a second, or when no visit is out at all | one, as large as its last credit |
 
-A long walk asks nodes not to follow their own calls, so each part is fetched once. When it has under 64 calls in hand it lets them, or a chain within one peer would take a round trip for each part.
+[The first night](first-night.md) has since changed the second line. A long walk asks nodes not to follow their own calls, so each part is fetched once. When it has under 64 calls in hand it lets them, or a chain within one peer would take a round trip for each part.
 
 **Paths.** Hints, checks and their replies ride in visits, and the origin opens the replies. The code that chains tickets (`LinkChecks`) is shared with the tables, which still have starts.
 
