@@ -19,13 +19,17 @@ public final class MemoryFiles implements KeptFiles {
       return;
     }
     String name = names.get(below.applyAsInt(names.size()));
-    byte[] bytes = files.get(name);
+    byte[] bytes = bytesOf(name);
     switch (bytes.length == 0 ? 1 : below.applyAsInt(8)) {
       case 0 -> files.put(name, Arrays.copyOf(bytes, below.applyAsInt(bytes.length)));
       case 1 -> files.remove(name);
-      case 2 -> files.put(name, files.get(names.get(below.applyAsInt(names.size()))).clone());
+      case 2 -> files.put(name, bytesOf(names.get(below.applyAsInt(names.size()))).clone());
       default -> bytes[below.applyAsInt(bytes.length)] ^= (byte) (1 << below.applyAsInt(Byte.SIZE));
     }
+  }
+
+  private byte[] bytesOf(String name) {
+    return files.getOrDefault(name, new byte[0]);
   }
 
   @Override
@@ -35,7 +39,7 @@ public final class MemoryFiles implements KeptFiles {
 
   @Override
   public long size(String name) {
-    return files.getOrDefault(name, new byte[0]).length;
+    return bytesOf(name).length;
   }
 
   @Override
@@ -50,7 +54,7 @@ public final class MemoryFiles implements KeptFiles {
   @Override
   public boolean write(String name, int offset, byte[] bytes) {
     if (!isFull) {
-      byte[] old = files.getOrDefault(name, new byte[0]);
+      byte[] old = bytesOf(name);
       files.put(name, Arrays.copyOf(old, Math.max(old.length, offset + bytes.length)));
       System.arraycopy(bytes, 0, files.get(name), offset, bytes.length);
     }
