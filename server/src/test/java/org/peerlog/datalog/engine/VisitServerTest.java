@@ -315,6 +315,8 @@ class VisitServerTest {
         List.of(known),
         calls.toArray(),
         List.of(),
+        /* keeps= */ false,
+        Visit.NONE_HELD,
         new long[0]);
   }
 

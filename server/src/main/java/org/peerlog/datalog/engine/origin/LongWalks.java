@@ -44,6 +44,11 @@ final class LongWalks {
       counted += calls;
     }
 
+    /** A call has joined a visit that has left. */
+    void joined(int visit) {
+      counted += visit >= firstCounted ? 1 : 0;
+    }
+
     void closed(int visit, int calls) {
       counted -= visit >= firstCounted ? calls : 0;
     }

@@ -284,6 +284,11 @@ class VisitQueuesTest implements VisitQueues.Sender {
   }
 
   @Override
+  public boolean hasGuessesFor(int node) {
+    return false;
+  }
+
+  @Override
   public boolean isCongested(int node) {
     return congested.contains(node);
   }
