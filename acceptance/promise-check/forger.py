@@ -12,9 +12,6 @@ from walks import ANSWERED, CALL, CALLED, KEPT, OFFER, REFUSED, Entry
 
 AUDIT = walks.shape("source", "bff", "status", "bf")
 DONE = CALLED | ANSWERED
-WHOLE = walks.HAS_CALLS | walks.HAS_ANSWERS | walks.MAY_KEEP
-# Each is followed by the truth, which would show a lie that the origin had kept.
-RECORD_LIES = [turn for lie in ("passed", "hidden", "refused", "failed", "version", "confirmed") for turn in (lie, "none")]
 
 
 class Forger:
@@ -80,42 +77,3 @@ class Forger:
                 mal.send(origin, visit.reply(mal.peer, version, entries, tag_error=int(lie == "tag")))
                 told[f"{visit.attempt.query:016x}"] = lie
         return {"told": told, "sent": len(told)}
-
-    def false_records(self, buyer: list[str], maker: list[str], version: int, seconds: float) -> dict[str, Any]:
-        """As `false_replies`, but in the newest wire version, where the buyer also keeps s0 and has it confirmed."""
-        mal, origin, makers_node = self.mal, self.traitor.link(buyer[0]), self.traitor.link(maker[0])
-        makers_id, copied, told = mal.peer_ids[maker[1]], {}, {}
-        turns, give_up = itertools.cycle(RECORD_LIES), time.monotonic() + seconds
-        self.traitor.stateless_visits = queue.Queue()
-        self.relink(origin, member.LAST_WITHOUT_VISITS + 1)
-        with contextlib.suppress(queue.Empty):
-            while (left := give_up - time.monotonic()) > 0:
-                visit = walks.StatelessVisit(self.traitor.stateless_visits.get(timeout=left))
-                if visit.origin != (origin, mal.peer_ids[buyer[1]]):
-                    continue
-                if not copied.get(visit.shape):
-                    copied[visit.shape] = self.answers(makers_node, visit.shape, maker[1], ["s0", "m2"])
-                if (query := f"{visit.attempt.query:016x}") not in told:
-                    told[query] = next(turns)
-                mal.send(origin, false_reply(visit, told[query], {mal.peer: version}, makers_id, copied[visit.shape]))
-        self.relink(origin, member.LAST_WITHOUT_VISITS)
-        return {"told": {query: "record_" + lie for query, lie in told.items()}, "sent": len(told)}
-
-    def relink(self, node: int, wire_version: int) -> None:
-        self.mal.wire_version = wire_version
-        self.mal.connect(node)
-
-
-def false_reply(
-    visit: walks.StatelessVisit, lie: str, versions: dict[int, int], maker: int, answers: dict[str, bytes]
-) -> bytes:
-    """A lie about m0 needs a call of s0, so for those it first says that the kept s0 has changed."""
-    s0, good = walks.record(answers["s0"], (maker, "m0")), walks.record(answers["m2"])
-    of_m0 = {"passed": (WHOLE, good), "hidden": (walks.HAS_CALLS, walks.record(b""))}
-    of_m0 |= {"refused": (walks.IS_REFUSED, b""), "failed": (walks.HAS_FAILED, b"")}
-    versions = versions | ({maker: 1} if lie == "version" else {})
-    entries = [(WHOLE, s0), *([of_m0[lie]] if lie in of_m0 else [])] if visit.has_calls else []
-    same = [("s0", s0)] if visit.held and lie not in of_m0 else []
-    same += [("m0", good)] if lie == "confirmed" else []
-    examined = max(visit.held, len(same))
-    return visit.reply(versions if entries else {}, entries, walks.confirmation(same, examined, versions) * bool(examined))

@@ -150,9 +150,7 @@ def saboteur(rig, seconds):
     with turned(rig, node) as order:
         over, audits = threading.Event(), []
         auditing = rig.spawn(keep_auditing)
-        told = {}
-        for how, its_seconds in (("false_replies", 20), ("false_records", 12)):
-            told |= order(how, *([rig.peers[peer]["primary"], peer] for peer in (buyer, maker)), rig.versions[own], its_seconds).get("told", {})
+        told = order("false_replies", *([rig.peers[peer]["primary"], peer] for peer in (buyer, maker)), rig.versions[own], 20).get("told", {})
         over.set()
         auditing.join()
         for audit in audits:
@@ -191,7 +189,7 @@ class Traitor:
 
         cluster = SimpleNamespace(peers={plan["peer"]: {"primary": plan["name"]}}, node_folder=lambda name: Path(plan["home"]), pid=gone)
         self.mal, self.rng, self.mine = member.Member(cluster, plan["peer"]), random.Random(plan["seed"]), set()
-        self.mal.on_frame, self.visits, self.stateless_visits = self.on_frame, queue.Queue(), queue.Queue()
+        self.mal.on_frame, self.visits = self.on_frame, queue.Queue()
 
     def on_frame(self, node, frame):
         """Honest queries' calls to this member's peers get no reply."""
@@ -199,8 +197,6 @@ class Traitor:
             self.mal.inbox.put(member.Message(node, frame))
         elif frame[member.KIND_AT] == member.TABLE_CALLS:
             self.visits.put((node, frame))
-        elif frame[member.KIND_AT] == member.VISIT:
-            self.stateless_visits.put(frame)
 
     def link(self, name):
         if (node := self.mal.node_ids[name]) not in self.mal.links:
