@@ -74,4 +74,4 @@ The node's half is 1,400 lines longer than it was, because tables keep their sit
 - **Direct batches went with direct calls.** One switch served both, and a query with layers of tables rose from 4.9 round trips to 8.3. The tables have it back.
 - **Records without bindings compress too well.** A thousand like parts shrank more than the 32 times that a reader allows, and so went raw. Such a block is now padded.
 - **The guard against sweeps rested on the site.** It let a query ask freely about any part that its walk had reached there. The origin now vouches for those.
-- **The hostile member in the acceptance tests echoed the newest wire version,** so it was sent visits that it could not read, and its lies were never told. It now names version 18, and sends both kinds of call. Lies in the new reply are tested in the simulation only.
+- **The hostile member in the acceptance tests echoed the newest wire version,** so it was sent visits that it could not read, and its lies were never told. It now names version 18, and sends both kinds of call. Lies in the new reply now have a case of their own.

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P15, P86
-- Tests: LyingMemberTest, LyingSupplierTest, ForgingSupplierTest, security/supplier_forges_honest_makers_pass.py
+- Tests: LyingMemberTest, LyingSupplierTest, ForgingSupplierTest, security/supplier_forges_honest_makers_pass.py, security/supplier_lies_in_replies_to_visits.py
 
 ## How it showed
 
@@ -33,6 +33,7 @@ That a call is complete now also counts only from the copy that was called.
 
 `security/supplier_forges_honest_makers_pass.py` speaks the new format. It tries the first two ways with either tag, the third, and a continued answer straight from the supplier.
 As a control, the supplier certifies a part of its own, which shows that its frames are understood. No way gives a pass.
+`security/supplier_lies_in_replies_to_visits.py` does the like in wire version 19, with false records and false confirmations.
 
 ## Cost
 

@@ -138,7 +138,7 @@ def peer_work(versions: dict[int, int]) -> bytes:
 def confirmation(records: list[tuple[str, bytes]], examined: int, versions: dict[int, int]) -> bytes:
     """Says that the first held records are these, by their parts, and that the others have changed."""
     tokens = b"".join(hashlib.sha256(row(part) + its_record).digest()[:16] for part, its_record in records)
-    others = ((1 << examined) - (1 << len(records))).to_bytes(examined // 8 + 1, "little")
+    others = ((1 << examined) - (1 << len(records))).to_bytes(examined // 8 + 1, "little").rstrip(b"\0")
     return varint(1000) + varint(examined) + blob(others) + hashlib.sha256(tokens).digest()[:16] + peer_work(versions)
 
 
