@@ -97,6 +97,11 @@ public final class Adornment {
     return columns[column] == BOUND || columns[column] == FIXED;
   }
 
+  public boolean givesSameColumnsAs(Adornment other) {
+    return arity() == other.arity()
+        && IntStream.range(0, arity()).allMatch(i -> isGiven(i) == other.isGiven(i));
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Adornment that && Arrays.equals(columns, that.columns);

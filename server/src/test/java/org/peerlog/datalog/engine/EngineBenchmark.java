@@ -54,6 +54,7 @@ import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.RowBlock;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.keelworks.AddedRules;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Facts;
@@ -284,7 +285,7 @@ public final class EngineBenchmark implements Snapshots {
 
   private static String rulesOf(int peer) {
     return WORLD.hasStandardRules()
-        ? StandardRules.text() + Practice.BOOKKEEPING
+        ? StandardRules.text() + AddedRules.of(WORLD, peer) + Practice.BOOKKEEPING
         : WORLD.practice(peer).rules();
   }
 

@@ -65,7 +65,9 @@ class LocalWalkTest {
           "status(P, Y) :- later@c(P, Y), Y > 2.",
           "status(P, N) :- part(P), N = sum { Y : next@d(P, Z), later(Z, Y) }.",
           "status(P, 200) :- part(P), not bad@c(P), not next@d(P, _).",
-          "status(P, Y) :- next@b(P, Y).");
+          "status(P, Y) :- next@b(P, Y).",
+          "status(P, 300) :- part(P), not later@d(P, _), next@d(_, P). status(P, Y) :- next@d(P, Y).",
+          "status(P, 400) :- part(P), not bad@d(P), not next@d(_, P), next@d(P, _).");
 
   private final List<Message> sent = new ArrayList<>();
 
@@ -124,10 +126,11 @@ class LocalWalkTest {
 
     assertThat(peers.asOwner(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     peers.pass(5000);
+    // Part 3 has had no date, so the certifier is not asked again whether there is any.
     assertThat(peers.disclosedByCaller())
         .contains("a: c status 3 3")
         .filteredOn(entry -> entry.contains("approved"))
-        .containsExactlyInAnyOrder("c: d approved 3 3", "c: d approved 3 2");
+        .containsExactlyInAnyOrder("c: d approved 3 3", "c: d approved 2 2");
   }
 
   @Test

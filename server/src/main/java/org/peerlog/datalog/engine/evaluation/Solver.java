@@ -338,8 +338,28 @@ final class Solver extends Interpreter {
         return decode(in.getRow(view), goal.answerWidth());
       }
     }
-    neededCall = wanted;
+    neededCall = isKnownToBeEmpty(goal, new RemoteCall().wrap(wanted)) ? null : wanted;
     return Page.EMPTY;
+  }
+
+  /**
+   * Whether the same call, but for the columns that it wants, has had no answer. A maker whose
+   * certifier gave no date goes on to ask whether there is any, which would take a round trip.
+   */
+  private boolean isKnownToBeEmpty(Goal goal, RemoteCall wanted) {
+    var earlier = new RemoteCall();
+    for (ByteReader in = told.reader(); in.remaining() > 0; ) {
+      earlier.wrap(in.getRow(new Row()));
+      if (in.getRow(new Row()).length() == 0
+          && earlier.peer() == wanted.peer()
+          && earlier.binding().equals(wanted.binding())
+          && Goal.readFrom(earlier.goal().reader()) instanceof Goal other
+          && other.relation().equals(goal.relation())
+          && other.adornment().givesSameColumnsAs(goal.adornment())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Page decode(Row answers, int width) {
