@@ -41,6 +41,9 @@ final class Liveness {
   private long unansweredSince;
   private boolean isUnheard;
 
+  /** Whether the last ping followed a silence. */
+  private boolean wasQuiet;
+
   /** The least so far, and no more than a suspicion, so that stalls do not pass for distance. */
   private long roundTrip;
 
@@ -116,6 +119,14 @@ final class Liveness {
     return Integer.bitCount(latePongs) > MOST_LATE_PONGS;
   }
 
+  /**
+   * Whether the next ping should not wait for a silence. A node that runs only in bursts would
+   * otherwise be pinged just before each, and seem prompt.
+   */
+  private boolean mayLag() {
+    return (wasQuiet || (latePongs & 1) != 0) && !isLagging();
+  }
+
   /** The other end suspects us. The cut may be one-way, so until a pong its bytes allay nothing. */
   void unheard() {
     isUnheard = true;
@@ -133,11 +144,11 @@ final class Liveness {
       case RESTING -> Step.REST;
       case ASKED -> {
         // While bytes keep coming there is no hurry, so a busy link is seldom pinged.
-        if (!isUnheard
-            && now - heardAt < suspicion / 2
-            && now - stateSince < BUSY_PING_GAP * suspicion) {
+        boolean isQuiet = now - heardAt >= suspicion / 2;
+        if (!isUnheard && !isQuiet && !mayLag() && now - stateSince < BUSY_PING_GAP * suspicion) {
           yield Step.WAIT;
         }
+        wasQuiet = isQuiet;
         state = State.PINGED;
         stateSince = now;
         yield Step.PING;

@@ -40,6 +40,25 @@ class LivenessTest {
     assertThat(lagsAfter(45, 45, 45)).isFalse();
   }
 
+  @Test
+  void aNodeThatRunsOnlyInBurstsIsFoundToLagWithinTwoSeconds() {
+    liveness.kernelMeasuredLeast(1);
+    long now = 0;
+    for (; !liveness.isLagging() && now < 10_000; now++) {
+      if (now % 150 == 0) {
+        liveness.heard(1, now);
+        liveness.ponged(now);
+      }
+      if (now % 100 == 20) {
+        liveness.ask(now);
+      }
+      if (now % TICK == TICK - 5) {
+        var _ = liveness.step(now);
+      }
+    }
+    assertThat(now).isLessThan(2000);
+  }
+
   private boolean lagsAfter(long... roundTrips) {
     for (long roundTrip : roundTrips) {
       ping(5000);
