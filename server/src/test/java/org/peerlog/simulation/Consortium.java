@@ -30,18 +30,23 @@ final class Consortium {
   /** The share of relations that are not open to all. */
   private final double secrecy;
 
-  Consortium(Dice dice, Workload workload, Scheduler scheduler) {
-    this(dice, workload, scheduler, 2);
+  enum Placement {
+    TWO_COPIES,
+    /** Most peers have a second replica. */
+    THREE_COPIES,
+    /** Two nodes hold the same peers. */
+    TWINS
   }
 
-  /**
-   * @param mostCopies with 3, most peers have a second replica
-   */
-  Consortium(Dice dice, Workload workload, Scheduler scheduler, int mostCopies) {
+  Consortium(Dice dice, Workload workload, Scheduler scheduler) {
+    this(dice, workload, scheduler, Placement.TWO_COPIES);
+  }
+
+  Consortium(Dice dice, Workload workload, Scheduler scheduler, Placement placement) {
     this.dice = dice;
     this.workload = workload;
     flaws = workload.flaws();
-    directory = place(workload.peers(), mostCopies);
+    directory = place(workload.peers(), placement);
     secrecy = dice.chance(0.15) ? 1.0 / dice.magnitude(4, 10L * directory.peers().size()) : 0;
     for (Peer peer : directory.peers()) {
       var history = new History(() -> scheduler.now() / Scheduler.MILLISECOND);
@@ -56,18 +61,23 @@ final class Consortium {
     }
   }
 
-  private Directory place(List<String> names, int mostCopies) {
+  private Directory place(List<String> names, Placement placement) {
     int count = names.size();
+    int mostCopies = placement == Placement.THREE_COPIES ? 3 : 2;
     int nodes =
         Math.max(
             mostCopies,
             dice.pick(count, count, count + 1, 2 * count, (int) dice.magnitude(2, count + 2L)));
+    nodes += placement == Placement.TWINS ? nodes % 2 : 0;
     int stride = nodes == 2 * count ? 2 : 1;
     boolean scattered = dice.chance(0.3);
     List<Peer> peers = new ArrayList<>();
     for (String name : names) {
       int primary = peers.size() * stride % nodes;
       int replica = (primary + (scattered ? dice.between(1, nodes - 1) : 1)) % nodes;
+      if (placement == Placement.TWINS) { // Those that are half the nodes apart may share a parity.
+        replica = scattered ? (primary + nodes / 2) % nodes : nodes - 1 - primary;
+      }
       int second = (replica + ((replica + 1) % nodes == primary ? 2 : 1)) % nodes;
       peers.add(
           mostCopies == 3 && dice.chance(0.8)

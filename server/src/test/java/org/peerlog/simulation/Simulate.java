@@ -63,6 +63,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--busy", description = "Have nodes be busy at random; goes with --paths.")
   boolean busy;
 
+  @Option(names = "--twins", description = "Have twins share reads by load; goes with --liar.")
+  boolean twins;
+
   @Option(names = "--far", description = "Put the nodes far apart, for walks and paths.")
   boolean far;
 
@@ -125,6 +128,9 @@ final class Simulate implements Callable<Integer> {
   private Coverage run(long seed) {
     if (threeCopies) {
       return Simulation.runWithThreeCopies(seed, lostDisks, trace);
+    }
+    if (twins) {
+      return Simulation.runWithTwins(seed, liar, trace);
     }
     if (far) {
       return Simulation.runFarApart(seed, trace);

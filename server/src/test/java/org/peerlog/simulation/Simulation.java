@@ -23,6 +23,7 @@ import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.simulation.Consortium.Placement;
 import org.peerlog.simulation.ThreeCopies.LostDisks;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.LongChains;
@@ -71,7 +72,7 @@ final class Simulation {
 
   private Simulation(
       long seed, Function<Dice, Workload> workloads, boolean proving, boolean tracing) {
-    this(seed, workloads, proving, Learning.NONE, 2, tracing);
+    this(seed, workloads, proving, Learning.NONE, Placement.TWO_COPIES, tracing);
   }
 
   private Simulation(
@@ -79,13 +80,13 @@ final class Simulation {
       Function<Dice, Workload> workloads,
       boolean proving,
       Learning learning,
-      int mostCopies,
+      Placement placement,
       boolean tracing) {
     this.proving = proving;
     boolean learnsPaths = learning != Learning.NONE;
     dice = new Dice(seed);
     scheduler = new Scheduler(tracing);
-    consortium = new Consortium(dice.split(), workloads.apply(dice.split()), scheduler, mostCopies);
+    consortium = new Consortium(dice.split(), workloads.apply(dice.split()), scheduler, placement);
     wiretap = new Wiretap(scheduler);
     var extras = new Dice(~seed);
     network = new Network(scheduler, wiretap, dice.split(), extras);
@@ -149,6 +150,32 @@ final class Simulation {
   }
 
   /**
+   * Copies are on twins whose loads keep changing, so that one query's attempts, and one origin's
+   * queries, read a peer at either copy. Seeds take turns at tables, walks, paths and outages.
+   */
+  static Coverage runWithTwins(long seed, boolean hasLiar, boolean tracing) {
+    int kind = Math.floorMod(seed, 4);
+    Learning learning = kind == 1 ? Learning.BY_QUERIES : Learning.NONE;
+    Function<Dice, Workload> workloads =
+        kind == 0 ? Workload::draw : kind == 1 ? Workload::drawForPaths : Workload::drawForWalks;
+    var run =
+        new Simulation(seed, workloads, /* proving= */ false, learning, Placement.TWINS, tracing);
+    var loads = new Dice(seed + (1L << 41));
+    for (SimulatedNode node : run.network.nodes) {
+      double full = loads.pick(0, 50, 95) / 100.0;
+      node.busyPercent = () -> loads.chance(full) ? 100 : loads.below(30);
+    }
+    if (kind == 1) {
+      run.learnAndSpoilPaths(seed);
+    }
+    run.hasOutages = kind == 3;
+    List<Liar.Lie> lies = kind == 2 && seed % 8 == 2 ? Liar.Lie.ABOUT_CONSULTS : Liar.Lie.IN_WALKS;
+    Liar liar = hasLiar && kind >= 2 ? run.addLiar(seed, lies) : null;
+    Coverage coverage = run.run();
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /**
    * Round trips take over 10 ms, so batches go directly and rounds keep another pace. Even seeds
    * learn paths, and odd ones ask pulled walks. Every third has busy nodes.
    */
@@ -178,7 +205,9 @@ final class Simulation {
   /** Most peers have a second replica, and writes skip either. Odd seeds ask pulled walks. */
   static Coverage runWithThreeCopies(long seed, LostDisks lostDisks, boolean tracing) {
     Function<Dice, Workload> workloads = seed % 2 == 0 ? Workload::draw : Workload::drawForWalks;
-    var run = new Simulation(seed, workloads, /* proving= */ false, Learning.NONE, 3, tracing);
+    var run =
+        new Simulation(
+            seed, workloads, /* proving= */ false, Learning.NONE, Placement.THREE_COPIES, tracing);
     // A node that has started within a few milliseconds of a query may have crashed during it.
     run.scheduler.runUntil(SECOND, () -> false);
     for (Peer peer : run.peers()) {
@@ -258,7 +287,9 @@ final class Simulation {
 
   private static Simulation toLearnPaths(
       long seed, Function<Dice, Workload> workloads, Learning learning, boolean tracing) {
-    var run = new Simulation(seed, workloads, /* proving= */ false, learning, 2, tracing);
+    var run =
+        new Simulation(
+            seed, workloads, /* proving= */ false, learning, Placement.TWO_COPIES, tracing);
     if (run.consortium.workload instanceof LongChains chains && chains.hidesKeys()) {
       run.network.keyWatch = new KeyWatch(run.consortium, chains);
     }

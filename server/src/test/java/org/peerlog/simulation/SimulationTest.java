@@ -88,6 +88,18 @@ class SimulationTest {
 
   @Test
   @Tag("long")
+  void everyPromiseHoldsWhenTwinsShareReads() {
+    Coverage coverage =
+        LongStream.range(0, 160)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithTwins(seed, seed >= 120, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(30);
+  }
+
+  @Test
+  @Tag("long")
   void everyPromiseHoldsWhenNodesAreFarApart() {
     Coverage coverage =
         LongStream.range(0, 60)

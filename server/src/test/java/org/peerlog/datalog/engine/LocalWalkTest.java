@@ -66,7 +66,8 @@ class LocalWalkTest {
           "status(P, N) :- part(P), N = sum { Y : next@d(P, Z), later(Z, Y) }.",
           "status(P, 200) :- part(P), not bad@c(P), not next@d(P, _).",
           "status(P, Y) :- next@b(P, Y).",
-          "status(P, 300) :- part(P), not later@d(P, _), next@d(_, P). status(P, Y) :- next@d(P, Y).",
+          "status(P, 300) :- part(P), not later@d(P, _), next@d(_, P). status(P, Y) :- next@d(P,"
+              + " Y).",
           "status(P, 400) :- part(P), not bad@d(P), not next@d(_, P), next@d(P, _).");
 
   private final List<Message> sent = new ArrayList<>();

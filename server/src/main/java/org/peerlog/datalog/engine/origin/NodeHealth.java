@@ -24,13 +24,11 @@ public final class NodeHealth {
   private final Int2LongMap suspectedAt = new Int2LongLinkedOpenHashMap();
   private final Int2LongMap shunnedUntil = new Int2LongLinkedOpenHashMap();
 
-  private final BackloggedNodes backlogged = new BackloggedNodes();
-  private int nodes;
+  private final LoadShares shares = new LoadShares();
 
-  /** What a frame has said of its sender. */
-  public void heardBacklog(int node, int millis, Directory directory, long now) {
-    nodes = directory.nodes().size();
-    backlogged.heard(node, millis, directory, now);
+  /** What a reply or a report has said of its sender. */
+  public void heardLoad(int node, int busyPercent, long now) {
+    shares.heard(node, busyPercent, now);
   }
 
   public void lost(int node) {
@@ -38,8 +36,10 @@ public final class NodeHealth {
     suspectedAt.remove(node);
   }
 
-  public void restored(int node) {
-    lost.remove(node);
+  public void restored(int node, long now) {
+    if (lost.remove(node)) {
+      shares.cameBack(node, now);
+    }
   }
 
   public void suspected(int node, long now) {
@@ -91,10 +91,12 @@ public final class NodeHealth {
     shunnedUntil.put(node, now + SHUN_MILLIS);
   }
 
-  IntSet shunned(long now) {
+  /** Those that have given trouble of late, and the busy ones that this query is to go round. */
+  IntSet shunned(long query, Directory directory, long now) {
     shunnedUntil.values().removeIf(until -> until <= now);
     IntSet shunned = new IntOpenHashSet(shunnedUntil.keySet());
-    backlogged.addAvoided(shunned, nodes, now);
+    shunned.addAll(
+        shares.avoided(query, directory, node -> shunned.contains(node) || isSilent(node), now));
     return shunned;
   }
 }

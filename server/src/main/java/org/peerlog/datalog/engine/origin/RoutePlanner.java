@@ -25,6 +25,8 @@ final class RoutePlanner {
   /** In place of a time, for a link that works but whose other end has refused the query. */
   private static final long REFUSED = Long.MIN_VALUE;
 
+  private final CoordinatorContext context;
+  private final long query;
   private final int originNode;
   private final int originPeer;
   private final NodeHealth health;
@@ -47,10 +49,12 @@ final class RoutePlanner {
 
   private record Cut(int reporter, int silent) {}
 
-  RoutePlanner(int originNode, int originPeer, NodeHealth health) {
-    this.originNode = originNode;
+  RoutePlanner(CoordinatorContext context, long query, int originPeer) {
+    this.context = context;
+    this.query = query;
     this.originPeer = originPeer;
-    this.health = health;
+    originNode = context.node();
+    health = context.health();
   }
 
   /** Returns whether that is news. */
@@ -175,7 +179,8 @@ final class RoutePlanner {
   Route route(long now, Supplier<List<Peer>> called) {
     IntSet down = health.down(now);
     down.addAll(lackOrigin.keySet());
-    IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
+    IntSet shunned =
+        cuts.isEmpty() ? health.shunned(query, context.directory(), now) : new IntOpenHashSet();
     cuts.forEach(
         (cut, failures) -> {
           if (failures != 2) {
