@@ -126,6 +126,10 @@ public final class Engine {
     long began = host.workMillis();
     Message message = Codec.decode(frame);
     pullPolicy.heardLoad(LoadNote.busyPercentOf(frame));
+    int backlogMillis = LoadNote.of(frame).ownMillis();
+    if (backlogMillis > 0) {
+      health.heardBacklog(node, backlogMillis, coordinatorContext.directory(), host.nowMillis());
+    }
     boolean isAnswer = message instanceof Message.Report || message instanceof VisitReply;
     if (isAnswer) { // Other frames come from origins, just when their own queries keep them busy.
       health.heardLoad(node, LoadNote.busyPercentOf(frame), host.nowMillis());
@@ -154,7 +158,7 @@ public final class Engine {
 
   public void restored(int node) {
     boolean wasLost = health.isLost(node);
-    health.restored(node, host.nowMillis());
+    health.restored(node, coordinatorContext.directory(), host.nowMillis());
     sites.restored(node);
     if (wasLost) {
       advanceAll(coordinator -> coordinator.holdVersionsAt(node));

@@ -34,6 +34,7 @@ import org.peerlog.datalog.engine.path.PathForgeries;
 import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.datalog.engine.site.SiteContext;
 import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.LoadNote;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.plan.compiler.Planner;
@@ -70,10 +71,9 @@ import org.peerlog.supply.sweep.SweepGuard;
  * how they are drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code
  * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
  * turn, and for ending a sleep. {@code -DatMaker=true} asks each audit at its subject's maker, and
- * {@code -Dcertifiers=false} has no member ask one. {@code -Dslow=7,8} makes those nodes {@code
- * -Dslowness} times as slow, {@code -Dlarge} is how many suppliers have four cores, and {@code
- * -Dtwins=true} places copies on twins. A seventh number in a run is the stream of its audits, so
- * that a run can repeat an earlier one.
+ * {@code -Dcertifiers=false} has no member ask one. {@code -Dslow=7,8} makes those nodes four times
+ * as slow, and {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is
+ * the stream of its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -98,9 +98,9 @@ public final class RelayBenchmark implements Snapshots {
   private static final Audits.Subjects SUBJECTS =
       Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
 
+  private static final boolean TELLS_BACKLOG = !"false".equals(System.getProperty("backlog"));
   private static final String SLOW_NODES = System.getProperty("slow", "");
-  private static final double SLOWNESS = Double.parseDouble(System.getProperty("slowness", "8"));
-  private static final int LARGE_NODES = Integer.getInteger("large", BUSIEST_ORIGINS);
+  private static final double SLOWNESS = 8;
   private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
   private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
 
@@ -130,30 +130,19 @@ public final class RelayBenchmark implements Snapshots {
   private record Event(long micros, long number, Runnable action) {}
 
   private RelayBenchmark(int nodes) {
-    Directory chained = EngineBenchmark.directoryOf(nodes);
-    directory = Boolean.getBoolean("twins") ? onTwins(chained) : chained;
+    directory = EngineBenchmark.directoryOf(nodes);
     directory.peers().forEach(peer -> programs.add(Program.parse(rulesOf(peer) + MODES)));
     IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
       machines.get(audits.origin(rank) % nodes).cores = 4;
+      machines.get(rank).cores = 4; // The most popular suppliers.
     }
-    machines.subList(0, LARGE_NODES).forEach(each -> each.cores = 4); // The most popular suppliers.
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
     for (String node : SLOW_NODES.isEmpty() ? new String[0] : SLOW_NODES.split(",", -1)) {
       machines.get(Integer.parseInt(node)).slowness = SLOWNESS;
     }
-  }
-
-  /** As {@code bench init --twins} places them. */
-  private static Directory onTwins(Directory chained) {
-    List<Peer> peers = new ArrayList<>();
-    for (Peer peer : chained.peers()) {
-      int last = LARGE_NODES - 1 + (peer.primary() < LARGE_NODES ? 0 : chained.nodes().size());
-      peers.add(new Peer(peer.id(), peer.name(), peer.primary(), last - peer.primary()));
-    }
-    return new Directory(1, chained.nodes(), peers);
   }
 
   private static String rulesOf(Peer peer) {
@@ -348,6 +337,10 @@ public final class RelayBenchmark implements Snapshots {
     private long countedAt;
     private double recentMicros;
     private long freeAt;
+
+    /** How long frames have lately waited to be read. */
+    private long waitedMicros;
+
     private long busyMicros;
     private long alarmAt = Long.MAX_VALUE;
     private boolean isTurnPlanned;
@@ -386,6 +379,8 @@ public final class RelayBenchmark implements Snapshots {
     @Override
     public void send(int to, byte[] frame) {
       frames++;
+      new LoadNote(TELLS_BACKLOG ? (int) (waitedMicros / 1000) : 0, LoadNote.NO_NODE, 0)
+          .writeTo(frame);
       framesByKind.merge(Codec.decode(frame).getClass().getSimpleName(), 1L, Long::sum);
       bytes += frame.length;
       spendOnFrame(writtenTo.add(to));
@@ -400,8 +395,10 @@ public final class RelayBenchmark implements Snapshots {
     }
 
     private void receive(int from, byte[] frame) {
+      long arrivedAt = micros;
       Runnable take =
           () -> {
+            waitedMicros += (Math.max(freeAt, micros) - arrivedAt - waitedMicros) / 32;
             spendOnFrame(readFrom.add(from));
             engine.receive(from, frame);
           };

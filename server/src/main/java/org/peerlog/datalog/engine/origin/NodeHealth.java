@@ -24,11 +24,19 @@ public final class NodeHealth {
   private final Int2LongMap suspectedAt = new Int2LongLinkedOpenHashMap();
   private final Int2LongMap shunnedUntil = new Int2LongLinkedOpenHashMap();
 
-  private final LoadShares shares = new LoadShares();
+  private final TwinLoads twins = new TwinLoads();
+  private final BackloggedNodes backlogged = new BackloggedNodes();
 
   /** What a reply or a report has said of its sender. */
   public void heardLoad(int node, int busyPercent, long now) {
-    shares.heard(node, busyPercent, now);
+    twins.heard(node, busyPercent, now);
+  }
+
+  /** What any frame has said of its sender. */
+  public void heardBacklog(int node, int millis, Directory directory, long now) {
+    if (!twins.isTwin(node, directory)) {
+      backlogged.heard(node, millis, directory, now);
+    }
   }
 
   public void lost(int node) {
@@ -36,9 +44,9 @@ public final class NodeHealth {
     suspectedAt.remove(node);
   }
 
-  public void restored(int node, long now) {
+  public void restored(int node, Directory directory, long now) {
     if (lost.remove(node)) {
-      shares.cameBack(node, now);
+      twins.cameBack(node, directory, now);
     }
   }
 
@@ -95,8 +103,9 @@ public final class NodeHealth {
   IntSet shunned(long query, Directory directory, long now) {
     shunnedUntil.values().removeIf(until -> until <= now);
     IntSet shunned = new IntOpenHashSet(shunnedUntil.keySet());
+    backlogged.addAvoided(shunned, directory.nodes().size(), now);
     shunned.addAll(
-        shares.avoided(query, directory, node -> shunned.contains(node) || isSilent(node), now));
+        twins.avoided(query, directory, node -> shunned.contains(node) || isSilent(node), now));
     return shunned;
   }
 }

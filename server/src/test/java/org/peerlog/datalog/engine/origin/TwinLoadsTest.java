@@ -17,68 +17,66 @@ import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.value.Value;
 
-class LoadSharesTest {
+class TwinLoadsTest {
   private static final Directory TWINS = placed(4, id -> List.of(id, id ^ 1));
-  private static final Directory RING = ring(64);
 
   @Test
-  void noNodeIsAvoidedTogetherWithAPartnerOrBesideOneThatIsTroubled() {
+  void onlyATwinIsAvoidedAndNeverTogetherWithTheOtherOrWhileThatIsTroubled() {
     var random = new SplittableRandom(1);
     int avoidedInAll = 0;
     for (int round = 0; round < 300; round++) {
       Directory directory =
-          placed(40, id -> List.of(id, id < 20 ? id ^ 1 : 20 + (id + random.nextInt(1, 20)) % 20));
-      LoadShares shares = following(directory);
+          placed(
+              40,
+              id ->
+                  switch (random.nextInt(12)) {
+                    case 0 -> List.of(id, (id + random.nextInt(1, 40)) % 40);
+                    case 1 -> List.of(id, id ^ 1, id ^ 2);
+                    default -> List.of(id, id ^ 1);
+                  });
+      TwinLoads loads = following(directory);
       for (int now = 1; now < 9000; now += 30) {
-        shares.heard(random.nextInt(40), random.nextInt(101), now);
+        loads.heard(random.nextInt(40), random.nextInt(101), now);
       }
-      shares.cameBack(random.nextInt(40), 9000);
+      loads.cameBack(random.nextInt(40), directory, 9000);
       int troubled = random.nextInt(40);
 
-      IntList avoided = shares.avoided(round, directory, node -> node == troubled, 9000);
+      IntList avoided = loads.avoided(round, directory, node -> node == troubled, 9000);
 
       avoidedInAll += avoided.size();
-      for (Peer peer : directory.peers()) {
-        assertThat(peer.nodes().stream().filter(n -> n == troubled || avoided.contains((int) n)))
-            .hasSizeLessThan(2);
+      for (int node : avoided) {
+        List<Peer> held = directory.peers().stream().filter(peer -> peer.livesOn(node)).toList();
+        int other = held.getFirst().othersThan(node).getFirst();
+        assertThat(directory.peers()).filteredOn(peer -> peer.livesOn(other)).isEqualTo(held);
+        assertThat(held).noneMatch(Peer::hasThreeCopies);
+        assertThat(other == troubled || avoided.contains(other)).isFalse();
       }
     }
     assertThat(avoidedInAll).isGreaterThan(300);
   }
 
   @Test
-  void aQueryKeepsToParityUnlessANodeIsBusyAndItsPartnersAreLessSo() {
-    assertThat(shareAvoiding(0, loaded(TWINS, 35, 0), TWINS, 0)).isZero();
-    assertThat(shareAvoiding(0, loaded(TWINS, 100, 100), TWINS, 0)).isZero();
-    assertThat(shareAvoiding(0, loaded(TWINS, 90, 30), TWINS, 0)).isBetween(0.9, 0.99);
-    assertThat(shareAvoiding(1, loaded(RING, 30, 90, 30), RING, 0)).isBetween(0.8, 0.95);
-    assertThat(shareAvoiding(1, loaded(RING, 30, 90, 88), RING, 0)).isZero();
-    assertThat(shareAvoiding(1, loaded(RING, 0, 55, 0), RING, 0)).isZero();
-  }
-
-  @Test
-  void neitherAChainOfAFewNodesNorAPrimaryOfThreeCopiesIsRelieved() {
-    Directory few = ring(16);
-    Directory threes = placed(64, id -> List.of(id, (id + 1) % 64, (id + 2) % 64));
-
-    assertThat(shareAvoiding(0, loaded(few, 100), few, 0)).isZero();
-    assertThat(shareAvoiding(0, loaded(threes, 100), threes, 0)).isZero();
+  void aQueryKeepsToParityUnlessANodeIsBusyAndItsTwinHasTimeToSpare() {
+    assertThat(shareAvoidingFirst(loaded(35, 0), 0)).isZero();
+    assertThat(shareAvoidingFirst(loaded(60, 70), 0)).isZero();
+    assertThat(shareAvoidingFirst(loaded(100, 95), 0)).isZero();
+    assertThat(shareAvoidingFirst(loaded(80, 30), 0)).isBetween(0.85, 0.95);
   }
 
   @Test
   void aNodeThatIsNotHeardFromIsTriedAgain() {
-    assertThat(shareAvoiding(0, loaded(TWINS, 100, 0), TWINS, 180_000)).isZero();
+    assertThat(shareAvoidingFirst(loaded(100, 0), 180_000)).isZero();
   }
 
   @Test
   void aNodeThatIsBackTakesItsReadsLittleByLittleThoughItIsIdle() {
-    LoadShares shares = loaded(TWINS, 0, 30);
-    shares.cameBack(0, 0);
-    shares.heard(0, 0, 1000);
+    TwinLoads loads = loaded(0, 30);
+    loads.cameBack(0, TWINS, 0);
+    loads.heard(0, 0, 1000);
 
-    assertThat(shareAvoiding(0, shares, TWINS, 1000)).isBetween(0.9, 0.99);
-    assertThat(shareAvoiding(0, shares, TWINS, 25_000)).isBetween(0.2, 0.7);
-    assertThat(shareAvoiding(0, shares, TWINS, 40_000)).isZero();
+    assertThat(shareAvoidingFirst(loads, 1000)).isBetween(0.9, 1.0);
+    assertThat(shareAvoidingFirst(loads, 25_000)).isBetween(0.2, 0.7);
+    assertThat(shareAvoidingFirst(loads, 40_000)).isZero();
   }
 
   /**
@@ -89,17 +87,17 @@ class LoadSharesTest {
   @CsvSource({"30, 300", "70, 210", "125, 125"})
   void originsTogetherKeepBothTwinsShortOfFull(double first, double second) {
     var random = new SplittableRandom(2);
-    List<LoadShares> origins = Stream.generate(() -> following(TWINS)).limit(400).toList();
+    List<TwinLoads> origins = Stream.generate(() -> following(TWINS)).limit(400).toList();
     double[] millisEach = {1000 / first, 1000 / second};
     double[] backlog = new double[2];
     double[] busy = new double[2];
     double longest = 0;
     for (int now = 0; now < 120_000; now += 5) {
       int origin = random.nextInt(origins.size());
-      LoadShares shares = origins.get(origin);
+      TwinLoads loads = origins.get(origin);
       int usual = origin % 2;
       int used =
-          shares.avoided(random.nextLong(), TWINS, _ -> false, now).contains(usual)
+          loads.avoided(random.nextLong(), TWINS, _ -> false, now).contains(usual)
               ? 1 - usual
               : usual;
       backlog[used] += millisEach[used];
@@ -108,7 +106,7 @@ class LoadSharesTest {
         backlog[node] -= worked;
         busy[node] += (worked / 5 - busy[node]) * 5 / 200;
       }
-      shares.heard(used, (int) (100 * busy[used]), now);
+      loads.heard(used, (int) (100 * busy[used]), now);
       longest = now < 30_000 ? 0 : Math.max(longest, Math.max(backlog[0], backlog[1]));
     }
 
@@ -116,31 +114,27 @@ class LoadSharesTest {
   }
 
   /** Until time 0, the first nodes have long had these loads. */
-  private static LoadShares loaded(Directory directory, int... percents) {
-    LoadShares shares = following(directory);
+  private static TwinLoads loaded(int... percents) {
+    TwinLoads loads = following(TWINS);
     for (int now = -10_000; now <= 0; now += 500) {
       for (int node = 0; node < percents.length; node++) {
-        shares.heard(node, percents[node], now);
+        loads.heard(node, percents[node], now);
       }
     }
-    return shares;
+    return loads;
   }
 
-  private static LoadShares following(Directory directory) {
-    var shares = new LoadShares();
-    assertThat(shares.avoided(0, directory, _ -> false, 0).size()).isZero();
-    return shares;
+  private static TwinLoads following(Directory directory) {
+    var loads = new TwinLoads();
+    assertThat(loads.avoided(0, directory, _ -> false, 0).size()).isZero();
+    return loads;
   }
 
-  private static double shareAvoiding(int node, LoadShares shares, Directory directory, long now) {
+  private static double shareAvoidingFirst(TwinLoads loads, long now) {
     return LongStream.range(0, 2000)
-            .filter(query -> shares.avoided(query, directory, _ -> false, now).contains(node))
+            .filter(query -> loads.avoided(query, TWINS, _ -> false, now).contains(0))
             .count()
         / 2000.0;
-  }
-
-  private static Directory ring(int nodes) {
-    return placed(nodes, id -> List.of(id, (id + 1) % nodes));
   }
 
   private static Directory placed(int nodes, IntFunction<List<Integer>> nodesOfPeer) {
