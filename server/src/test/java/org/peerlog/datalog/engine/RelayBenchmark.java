@@ -72,9 +72,10 @@ import org.peerlog.supply.sweep.SweepGuard;
  * -Dpacket} and {@code -Dwake} are the microseconds for each frame, for the first on its link in a
  * turn, and for ending a sleep, and {@code -Dread} for each read of facts and each row. {@code
  * -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no
- * member ask one. {@code -Dslow=7,8} makes those nodes four times as slow, and {@code
- * -Dbacklog=false} has none tell of its backlog. A seventh number in a run is the stream of its
- * audits, so that a run can repeat an earlier one.
+ * member ask one. {@code -Dslow=7,8} makes those nodes {@code -Dslowness} times as slow, {@code
+ * -Dlarge} is how many suppliers have four cores, {@code -Dtwins=true} places copies on twins, and
+ * {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is the stream of
+ * its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -103,7 +104,8 @@ public final class RelayBenchmark implements Snapshots {
 
   private static final boolean TELLS_BACKLOG = !"false".equals(System.getProperty("backlog"));
   private static final String SLOW_NODES = System.getProperty("slow", "");
-  private static final double SLOWNESS = 8;
+  private static final double SLOWNESS = Long.getLong("slowness", 8);
+  private static final int LARGE_NODES = Integer.getInteger("large", BUSIEST_ORIGINS);
   private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
   private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
 
@@ -135,19 +137,30 @@ public final class RelayBenchmark implements Snapshots {
   private record Event(long micros, long number, Runnable action) {}
 
   private RelayBenchmark(int nodes) {
-    directory = EngineBenchmark.directoryOf(nodes);
+    Directory chained = EngineBenchmark.directoryOf(nodes);
+    directory = Boolean.getBoolean("twins") ? onTwins(chained) : chained;
     directory.peers().forEach(peer -> programs.add(Program.parse(rulesOf(peer) + MODES)));
     IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
       machines.get(audits.origin(rank) % nodes).cores = 4;
-      machines.get(rank).cores = 4; // The most popular suppliers.
     }
+    machines.subList(0, LARGE_NODES).forEach(each -> each.cores = 4); // The most popular suppliers.
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
     for (String node : SLOW_NODES.isEmpty() ? new String[0] : SLOW_NODES.split(",", -1)) {
       machines.get(Integer.parseInt(node)).slowness = SLOWNESS;
     }
+  }
+
+  /** As {@code bench init --twins} places them. */
+  private static Directory onTwins(Directory chained) {
+    List<Peer> peers = new ArrayList<>();
+    for (Peer peer : chained.peers()) {
+      int last = LARGE_NODES - 1 + (peer.primary() < LARGE_NODES ? 0 : chained.nodes().size());
+      peers.add(new Peer(peer.id(), peer.name(), peer.primary(), last - peer.primary()));
+    }
+    return new Directory(1, chained.nodes(), peers);
   }
 
   private static String rulesOf(Peer peer) {

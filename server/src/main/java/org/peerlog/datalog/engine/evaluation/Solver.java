@@ -355,6 +355,7 @@ final class Solver extends Interpreter {
           && earlier.binding().equals(wanted.binding())
           && Goal.readFrom(earlier.goal().reader()) instanceof Goal other
           && other.relation().equals(goal.relation())
+          && other.evidence() == goal.evidence()
           && other.adornment().givesSameColumnsAs(goal.adornment())) {
         return true;
       }
