@@ -35,6 +35,12 @@ final class TokenTable {
   /** A row lies within so many of its key's place, and no free one lies between. */
   private static final int WINDOW_ROWS = 32;
 
+  /**
+   * Long walks go round and round, so to drop their oldest row would drop the next that is needed.
+   * Until a row has gone unused for so many ticks, its place alone decides, which is by chance.
+   */
+  private static final int TICKS_OF_DISUSE = 16;
+
   /** A segment has one lock, and grows all at once. */
   private static final int MOST_SEGMENT_BYTES = 1 << 20;
 
@@ -180,8 +186,9 @@ final class TokenTable {
       long highest = -1;
       int at = placeOf(key, all);
       for (int i = 0; i < WINDOW_ROWS; i++, at = after(at, all)) {
-        long rank =
-            (~all.get(at + REST) & IS_LONG) | ((use(false) - all.get(at + REST)) & LAST_USE);
+        long rest = all.get(at + REST);
+        long age = (use(false) - rest) & LAST_USE;
+        long rank = (rest & IS_LONG) == 0 ? IS_LONG + age : age / TICKS_OF_DISUSE;
         if (rank > highest) {
           highest = rank;
           worst = at;

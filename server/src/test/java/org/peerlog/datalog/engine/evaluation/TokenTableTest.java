@@ -35,9 +35,35 @@ class TokenTableTest {
   @Test
   void rowsThatNobodyUsesMakeRoomForThoseOfNewRules() {
     put(0, 2 * ROWS, true);
-    put(2 * ROWS, 2 * ROWS + ROWS / 2, true);
+    double share = 0;
+    for (int night = 0; night < 6; night++) {
+      share = walk(2 * ROWS, 2 * ROWS + ROWS / 2);
+    }
 
-    assertThat(shareKept(2 * ROWS, 2 * ROWS + ROWS / 2)).isGreaterThan(0.99);
+    assertThat(share).isGreaterThan(0.9);
+  }
+
+  @Test
+  void aWalkThatIsALittleTooLargeStillFindsMostOfItsRows() {
+    double share = 0;
+    for (int night = 0; night < 4; night++) {
+      share = walk(0, ROWS * 6 / 5);
+    }
+
+    assertThat(share).isGreaterThan(0.55);
+  }
+
+  /** Puts each row that it does not find. Returns the share that it found. */
+  private double walk(long from, long to) {
+    long found = 0;
+    for (long n = from; n < to; n++) {
+      if (has(n)) {
+        found++;
+      } else {
+        table.put(hash(n), /* isLong= */ true, entry(n));
+      }
+    }
+    return (double) found / (to - from);
   }
 
   private void put(long from, long to, boolean isLong) {
