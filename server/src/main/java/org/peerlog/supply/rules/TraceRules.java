@@ -127,8 +127,9 @@ public final class TraceRules {
 
           form__declaration(P, T, M, K, V, U) :- form__stated(P, T, M, K, V, U).
           form__declaration(P, T, M, K, V, U) :-
-              form__supplier(P, M), not form__stated(P, T, M, _, _, _), not form__stated(P, T, self, _, _, _),
+              form__lacks_own(P, T), form__supplier(P, M), not form__stated(P, T, M, _, _, _),
               form__stated("*", T, M, K, V, U).
+          form__lacks_own(P, T) :- not form__stated(P, T, self, _, _, _).
           form__declares(P, T, M) :- form__declaration(P, T, M, _, _, U), U >= today.
           form__stated(P, T, M, K, V, U) :-
               declaration(P, M, Topic, V, U, _), T = upper(trim(Topic)), K = upper(trim(V)).
@@ -177,6 +178,7 @@ public final class TraceRules {
           .mode form__notice(+, +, ?, ?, ?, ?, ?).
           .mode form__may_be(+, +).
           .mode form__declaration(+, +, ?, ?, ?, ?).
+          .mode form__lacks_own(+, +).
           .mode form__declares(+, +, ?).
           .mode form__supplier(+, ?).
           .mode form__contents(+, +, ?, ?).
