@@ -16,7 +16,7 @@ HABITS = {
     "certifier": "certificate_of(P, S, F, U) :- issued@certifier(self, P, S, F, U).",
     "blocks": "veto(P) :- blocked(P, Day), Day <= today.",
     "bans": "veto(P) :- part(P), banned@certifier(self, P).",
-    "kits": "component(A, P, S, 1, S) :- kit(A, P, S).",
+    "kits": "component(A, P, S, 1, S) :- kit(A, P, S).\nhas_bill(A) :- kit(A, _, _).",
     "narrow": "",
 }
 CERTIFIERS_RULES = """

@@ -1,5 +1,6 @@
 """Real nodes, with the model's copy of every version that they have acknowledged."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -108,37 +109,37 @@ class Nodes:
             self.write(peer, "POST", "/facts" + flags, json.dumps(change), wanted)
 
     def write(self, peer: str, method: str, path: str, body: str, after: Member) -> None:
-        for _ in range(100):
+        """Facts are sent again until their fate is known. A conflict then means that an earlier try took effect."""
+        kind = "text/plain" if method == "PUT" else "application/json"
+        for attempt in range(600):
             try:
-                version = self.cluster.call(
-                    peer, method, path, body.encode(), "text/plain" if method == "PUT" else "application/json"
-                )["version"]
-                break
+                version = self.cluster.call(peer, method, path, body.encode(), kind)["version"]
             except Refused as refusal:
-                if refusal.status not in (429, 503):
+                if refusal.status in (429, 503):
+                    time.sleep(0.3)
+                    continue
+                if refusal.status != 409 or not attempt:
                     raise
+                version = self.version(peer) + 1
+            except (OSError, http.client.HTTPException):
                 time.sleep(0.3)
-                if (version := self.cluster.call(peer, "GET", "/status")["version"]) > self.version(peer):
-                    break
-        else:
-            raise RuntimeError(f"{peer} takes no write")
-        self.history[peer] = self.history[peer] | {version: after}
+                continue
+            self.history[peer] = self.history[peer] | {version: after}
+            return
+        raise RuntimeError(f"{peer} takes no write")
 
     def ask(self, peer: str, copy: str, request: Json) -> Json:
-        for _ in range(40):
-            try:
-                with self.cluster.request(
-                    peer, "POST", "/query", json.dumps(request).encode(), copy=copy, token="auditor"
-                ) as response:
-                    lines = [json.loads(line) for line in response if line.strip()]
-                return {
-                    **lines[0],
-                    **lines[-1],
-                    "columns": next(line["columns"] for line in lines if "columns" in line),
-                    "rows": [row for line in lines for row in line.get("rows", [])],
-                }
-            except Refused as refusal:
-                if refusal.status not in (429, 503):
-                    raise
-                time.sleep(0.5)
-        raise http.client.HTTPException(f"{peer} stays busy")
+        """Asks again until a verdict comes."""
+        for _ in range(360):
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                try:
+                    with self.cluster.request(peer, "POST", "/query", json.dumps(request).encode(), copy=copy, token="auditor") as response:
+                        lines = [json.loads(line) for line in response if line.strip() and line.endswith(b"\n")]
+                    if lines and "status" in lines[-1]:
+                        columns = next(line["columns"] for line in lines if "columns" in line)
+                        return lines[-1] | {"columns": columns, "rows": [row for line in lines for row in line.get("rows", [])]}
+                except Refused as refusal:
+                    if refusal.status not in (429, 503):
+                        raise
+            time.sleep(0.5)
+        raise RuntimeError(f"{peer} gives no verdict")

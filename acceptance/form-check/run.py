@@ -6,6 +6,7 @@ import contextlib
 import json
 import pickle
 import random
+import signal
 import sys
 import tempfile
 import threading
@@ -99,7 +100,27 @@ class Trial:
         threads[0].join()
         self.is_writing = False
 
+    def ask_while_one_fails(self) -> None:
+        """One node after another stalls or crashes, in the middle of queries and writes."""
+
+        def fail() -> None:
+            for _ in range(4):
+                time.sleep(self.random.random() / 3)
+                how = signal.SIGKILL if self.random.random() < 0.15 else signal.SIGSTOP
+                self.nodes.stop(self.random.choice(list(self.nodes.cluster.nodes)), how)
+                self.counts[how.name] += 1
+                time.sleep(self.random.choice([0.05, 0.3, 1]))
+                self.nodes.bring_back()
+
+        failing = threading.Thread(target=fail)
+        failing.start()
+        while failing.is_alive():
+            self.ask_while_writing()
+
     def suffer(self, fault: str) -> None:
+        if fault == "midway":
+            return self.ask_while_one_fails()
+
         def change() -> None:
             for _ in range(3):
                 self.change()
@@ -206,6 +227,7 @@ def main() -> int:
     parser.add_argument("--keep", default=tempfile.gettempdir(), help="the folder for wrong answers")
     options = parser.parse_args()
     counts: Counter[str] = Counter()
+    threading.excepthook = lambda failure: counts.update({"WRONG": 1, repr(failure.exc_value): 1})
     with tempfile.TemporaryDirectory(prefix="peerlog-forms-") as folder:
         names = [f"m{number}" for number in range(7)]
         nodes = Nodes(Path(folder), names, options.nodes, set(options.earlier), options.set)
