@@ -249,6 +249,11 @@ def upgrade_parts() -> Iterator[Part]:
     yield Part("monitoring", 1, ["tools/check-monitoring"], after=("monitoring-install",))
 
 
+def form_check_part() -> Part:
+    command = ["acceptance/form-check/run.py", "--seeds=5", "--seconds=600", "--fresh", "--faults", "damage"]
+    return Part("form-check", 2, [*RELEASED_PYTHON, *command], after=("release", f"build-{RELEASE_0_3_0}"))
+
+
 def is_left_to_the_long_run(case: str, bugs: Sequence[Bug]) -> bool:
     """An open bug's case can fail the build only if it runs a scenario of the promise check."""
     if all(bug.is_open for bug in bugs):
@@ -297,6 +302,7 @@ def all_parts(is_full_run: bool = False) -> list[Part]:
         *sorted(junit_parts(is_full_run), key=lambda part: part.name not in ("unit", "acceptance")),
         *old_build_parts(),
         *promise_parts(),
+        form_check_part(),
         *upgrade_parts(),
         *case_parts(of_open_bugs=False),
         *case_parts(of_open_bugs=True),

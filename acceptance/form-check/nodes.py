@@ -35,7 +35,7 @@ class Nodes:
             str(free_ports(4 * count)),
         ]
         subprocess.run([self.launchers[bool(earlier)], *init], check=True, stdout=subprocess.DEVNULL)
-        self.cluster = Cluster(folder / "cluster")
+        self.cluster = Cluster(folder / "cluster", java_options="-Xmx400m")
         self.standard = {
             old: subprocess.check_output([launcher, "rules", "standard"], text=True)
             for old, launcher in self.launchers.items()

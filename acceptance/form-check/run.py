@@ -46,7 +46,7 @@ class Trial:
                 raise RuntimeError(f"{peer} refuses all that is drawn for it")
         steps = (
             [self.change] * 6
-            + [self.change_and_undo, self.ask_while_writing]
+            + [self.change_and_undo]
             + [partial(self.suffer, fault) for fault in self.options.faults]
         )
         for _ in range(self.options.steps):
@@ -118,6 +118,8 @@ class Trial:
             self.ask_while_writing()
 
     def suffer(self, fault: str) -> None:
+        if fault == "racing":
+            return self.ask_while_writing()
         if fault == "midway":
             return self.ask_while_one_fails()
 
@@ -127,7 +129,7 @@ class Trial:
                 self.ask_some()
 
         self.counts[fault] += 1
-        with contextlib.contextmanager(getattr(Faults(self.nodes, self.random, change), fault))():
+        with contextlib.contextmanager(getattr(Faults(self.nodes, random.Random(self.random.random()), change), fault))():
             self.past = [
                 each for each in self.past if all(version in self.nodes.history[peer] for peer, version in each.items())
             ]
@@ -216,6 +218,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=60, help="no seed is begun after this long")
+    parser.add_argument("--seeds", type=int, default=1_000_000, help="at most")
     parser.add_argument("--steps", type=int, default=10, help="for each seed")
     parser.add_argument("--size", type=int, default=12, help="part numbers of each member")
     parser.add_argument("--nodes", type=int, default=4)
@@ -235,7 +238,7 @@ def main() -> int:
         try:
             nodes.bring_back()
             seed, end = options.seed, time.monotonic() + options.seconds
-            while time.monotonic() < end:
+            while time.monotonic() < end and seed < options.seed + options.seeds:
                 Trial(nodes, seed, old if options.earlier or options.seed % 2 else set(), options, counts).run()
                 seed += 1
         finally:
