@@ -12,6 +12,7 @@ import org.peerlog.bench.command.Restart;
 import org.peerlog.bench.command.Run;
 import org.peerlog.bench.command.Sizes;
 import org.peerlog.bench.command.SmallOrigin;
+import org.peerlog.bench.command.Sync;
 import org.peerlog.bench.command.TestbedCommand;
 import org.peerlog.bench.command.Traces;
 import picocli.CommandLine;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       Sizes.class,
       Burst.class,
       Night.class,
+      Sync.class,
       Overload.class,
       Guards.class,
       Traces.class,
