@@ -29,17 +29,35 @@ The origin makes a graph of the records, marks edges with findings, and climbs f
 
 ## What it costs
 
-One graph of 100,000 parts in four tiers, with three lines for each assembly, was loaded twice: as part numbers, and as lots of 200 part numbers with 25,000 serial numbers shipped. Two nodes on four cores of a busy machine; one run, asked five times in turn. The rows were counted, and not checked against a model.
+The goal is 1.5 times a portfolio of as many parts. **Both forms miss it.**
 
-| form | first time | the last three | CPU, the last three | facts read |
-|---|---|---|---|---|
-| `portfolio` | 3.5 s | 0.55 to 0.76 s | 0.66 to 0.81 s | 676,000 |
-| `screen` | 2.7 s | 0.92 to 1.03 s | 1.03 to 1.06 s | 526,000 |
-| `recalls` | 11.1 s | 0.97 to 1.09 s | 1.08 to 1.23 s | 2,016,000 |
+`bench traces` asks about 5,000 products of Keelworks, with 137,055 parts. Their 100,000 serial numbers contain 325,453 lots. Seed 907, which nothing was tuned on; 8 peers on two nodes, on four cores of a busy machine.
+These are µs of CPU for each part or lot, in the last two passes of one run each. Every row of a screen and a recall was checked. The portfolio's own figure moved by a fifth between runs, so small differences mean nothing.
 
-The goal is 1.5 times a portfolio. With records in the cache both are about there, at 1.4 and 1.6 by CPU. **A first recall misses it,** at three times, even though the portfolio came first and paid for the warm-up.
-The cause is not measured. Our guess is that a part's lots are too many for the hash index, so that each lot takes four seeks in RocksDB, and that the rules work out its inputs three times.
-Keelworks has no lots or declarations yet, and nothing was timed at 100,000 serial numbers.
+| | `portfolio` | `screen` | `recalls` |
+|---|---|---|---|
+| nothing cached or kept, with the first rules | 11.5, 11.1 | 27.7, 27.4 | 37.2, 39.3 |
+| **the same, now** | 9.2, 9.3 | 25.2, 21.7 | 26.0, 28.7 |
+| kept tables, with the first rules | 4.3, 6.1 | 6.8, 10.7 | 12.1, 13.1 |
+| **the same, now** | 5.6, 6.3 | 12.3, 10.2 | 14.5, 16.7 |
+
+So a screen costs about 2.5 times a portfolio at first and 1.8 later, and a recall 3 and 2.5. A first recall became about a tenth to a quarter cheaper, and a later one no cheaper.
+
+- **The starts were worked out in the general tables,** which took a quarter of all samples: the query offered each start's own row, and only a walk's calls are visited. Now a start is a lot with a space before it, which leads only to itself. The tables' share fell to a twentieth, and starts' records are kept too.
+- **The calls, the packs and the notices each worked out a lot's contents,** since rules share a call only if they use the same columns. One relation now serves all. A recall reads 3.1 million facts, and read 5.4.
+- **A screen looked for every part's suppliers,** though only a part with no declaration needs them. We could not measure that gain by itself.
+
+**Wrong guess:** that RocksDB's seeks were the cause. They were 7% of all samples, and lookups of every kind a fifth.
+
+What is left is flat. A lot's record has twice a part's lookups: one for each line, to see whether an input matches it, and for lot `*` one for each input that was ever used.
+At the origin, `LotGraph` numbers each lot again, though the walk has done so, where a portfolio shares [the walk's table](one-table.md). To share it is the next step.
+A table of the inputs that a part has ever had would spare a screen most of its lookups. We did not build it, since a member that derives `lot_input` by rules would then hide an input.
+
+## An independent check
+
+[The form check](../acceptance/form-check/README.md) has a model that was written from the interface and the manual before its author read this code. On real nodes it compared over 15,000 answers of five forms, with and without kept tables, and found no false pass.
+Each difference was the model's. In an incomplete answer a part is in doubt until something raw is seen inside it; a stranger's part is a settled finding; a product is spared its own loop; and a non-member's part is judged by the audited product's lines.
+It caught both bugs that we planted in the table of tokens: to ignore a row's days, and its other lookups.
 
 A planted bug, by which a buyer's notice did not count, failed 4 of the first 30 random consortia.
 

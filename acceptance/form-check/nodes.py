@@ -18,7 +18,9 @@ from releases import RELEASE_0_3_0, launcher_of
 
 
 class Nodes:
-    def __init__(self, folder: Path, names: list[str], count: int, earlier: set[str], settings: list[str]) -> None:
+    def __init__(
+        self, folder: Path, names: list[str], count: int, earlier: set[str], settings: list[str], twins: str | None
+    ) -> None:
         """The nodes in `earlier` run the last release."""
         self.names, self.earlier = names, earlier
         self.launchers = {False: default_launcher(), True: launcher_of(RELEASE_0_3_0)}
@@ -34,6 +36,7 @@ class Nodes:
             "--base-port",
             str(free_ports(4 * count)),
         ]
+        init += ["--twins", twins] if twins else []
         subprocess.run([self.launchers[bool(earlier)], *init], check=True, stdout=subprocess.DEVNULL)
         self.cluster = Cluster(folder / "cluster", java_options="-Xmx400m")
         self.standard = {
@@ -133,11 +136,16 @@ class Nodes:
         for _ in range(360):
             with contextlib.suppress(OSError, http.client.HTTPException):
                 try:
-                    with self.cluster.request(peer, "POST", "/query", json.dumps(request).encode(), copy=copy, token="auditor") as response:
+                    with self.cluster.request(
+                        peer, "POST", "/query", json.dumps(request).encode(), copy=copy, token="auditor"
+                    ) as response:
                         lines = [json.loads(line) for line in response if line.strip() and line.endswith(b"\n")]
                     if lines and "status" in lines[-1]:
                         columns = next(line["columns"] for line in lines if "columns" in line)
-                        return lines[-1] | {"columns": columns, "rows": [row for line in lines for row in line.get("rows", [])]}
+                        return lines[-1] | {
+                            "columns": columns,
+                            "rows": [row for line in lines for row in line.get("rows", [])],
+                        }
                 except Refused as refusal:
                     if refusal.status not in (429, 503):
                         raise

@@ -45,9 +45,7 @@ class Trial:
             if not any(self.write(peer, self.generator.peer(peer)) for _ in range(50)):
                 raise RuntimeError(f"{peer} refuses all that is drawn for it")
         steps = (
-            [self.change] * 6
-            + [self.change_and_undo]
-            + [partial(self.suffer, fault) for fault in self.options.faults]
+            [self.change] * 6 + [self.change_and_undo] + [partial(self.suffer, fault) for fault in self.options.faults]
         )
         for _ in range(self.options.steps):
             self.ask_some()
@@ -129,7 +127,9 @@ class Trial:
                 self.ask_some()
 
         self.counts[fault] += 1
-        with contextlib.contextmanager(getattr(Faults(self.nodes, random.Random(self.random.random()), change), fault))():
+        with contextlib.contextmanager(
+            getattr(Faults(self.nodes, random.Random(self.random.random()), change), fault)
+        )():
             self.past = [
                 each for each in self.past if all(version in self.nodes.history[peer] for peer, version in each.items())
             ]
@@ -161,8 +161,27 @@ class Trial:
                 for copy in ["primary"] * 4 + ["replica"]
                 if self.nodes.cluster.peers[asker][copy] not in self.nodes.out | self.nodes.earlier
             ]
-            if copies:
+            if copies and self.options.fresh and not self.is_writing and self.random.random() < 0.25:
+                self.ask_unmodelled(asker, self.random.choice(copies), self.request())
+            elif copies:
                 self.ask(asker, self.random.choice(copies), self.request())
+
+    def ask_unmodelled(self, asker: str, copy: str, request: Json) -> None:
+        """The other walks are only held to their fresh answers."""
+        part = f"P{self.random.randrange(3)}"
+        others = [
+            {"query": "?- source($part, Part, Maker), status@Maker(Part, Status).", "parameters": {"part": part}},
+            {"query": "?- source($part, Part, Maker), not certified@Maker(Part).", "parameters": {"part": part}},
+            {"form": "expiring", "parameters": {"part": part, "days": 40}},
+            {"form": "portfolio-expiring", "parameters": {"days": 2}},
+            {"form": "quantities", "parameters": {"part": part}},
+            {"form": "where-used", "parameters": {"part": "P9", "maker": self.nodes.names[1]}},
+        ]
+        request = {name: value for name, value in request.items() if name != "form"} | self.random.choice(others)
+        answer = self.nodes.ask(asker, copy, request)
+        self.counts.update({"others": 1, "confirmed of others": answer["stats"]["confirmed"]})
+        if faults := judge.differences(answer, self.nodes.ask(asker, copy, request | {"fresh": True})):
+            self.report(asker, request, faults, answer)
 
     def ask(self, asker: str, copy: str, request: Json) -> None:
         acknowledged = {peer: self.nodes.version(peer) for peer in self.nodes.cluster.peers}
@@ -202,16 +221,14 @@ class Trial:
             }
         )
         if faults:
-            self.counts["WRONG"] += 1
+            self.report(asker, request, faults, (members, asker, request, answer, model.unread))
+
+    def report(self, asker: str, request: Json, faults: list[str], evidence: object) -> None:
+        self.counts["WRONG"] += 1
+        if self.counts["WRONG"] < 40:
             saved = Path(self.options.keep) / f"{self.seed}-{self.counts['WRONG']}.pickle"
-            if self.counts["WRONG"] < 40:
-                saved.write_bytes(pickle.dumps((members, asker, request, answer, model.unread)))
-                print(
-                    f"WRONG {saved.name}: {asker} {copy} {json.dumps(request)[:170]} out={self.nodes.out}",
-                    *faults[:5],
-                    sep="\n    ",
-                    flush=True,
-                )
+            saved.write_bytes(pickle.dumps(evidence))
+            print(f"WRONG {saved.name}: {asker} {json.dumps(request)[:170]}", *faults[:5], sep="\n    ", flush=True)
 
 
 def main() -> int:
@@ -225,6 +242,7 @@ def main() -> int:
     parser.add_argument("--earlier", nargs="*", default=[], help="the nodes that run the last release")
     parser.add_argument("--faults", nargs="*", default=[])
     parser.add_argument("--set", nargs="*", default=[], help="lines for node.conf")
+    parser.add_argument("--twins", help="as for `cluster init`")
     parser.add_argument("--fresh", action="store_true")
     parser.add_argument("--verbose", action="store_true")
     parser.add_argument("--keep", default=tempfile.gettempdir(), help="the folder for wrong answers")
@@ -233,7 +251,7 @@ def main() -> int:
     threading.excepthook = lambda failure: counts.update({"WRONG": 1, repr(failure.exc_value): 1})
     with tempfile.TemporaryDirectory(prefix="peerlog-forms-") as folder:
         names = [f"m{number}" for number in range(7)]
-        nodes = Nodes(Path(folder), names, options.nodes, set(options.earlier), options.set)
+        nodes = Nodes(Path(folder), names, options.nodes, set(options.earlier), options.set, options.twins)
         old = {name for name in names[1:] if nodes.hosts(name) & nodes.earlier} or {names[-1]}
         try:
             nodes.bring_back()

@@ -41,6 +41,9 @@ public final class Traces extends TestbedCommand {
   @Option(names = "--passes", description = "The first finds cold code. Default: 5.")
   int passes = 5;
 
+  @Option(names = "--fresh", description = "Use no kept tables.")
+  boolean fresh;
+
   private long wrong;
 
   @Override
@@ -93,7 +96,7 @@ public final class Traces extends TestbedCommand {
       Testbed testbed, PeerClient seller, String form, ExpectedTraces expected, Figures figures)
       throws IOException {
     var today = LocalDate.parse(Paperwork.iso(Practice.TODAY));
-    Query query = Query.ofForm(form).on(today).within(Duration.ofMinutes(2));
+    Query query = Query.ofForm(form).on(today).fresh(fresh).within(Duration.ofMinutes(2));
     Duration before = cpuTime(testbed);
     Answer answer = seller.ask(form.equals("screen") ? query.with("topic", Lots.TOPIC) : query);
     double cpuMillis = cpuTime(testbed).minus(before).toMillis();
@@ -107,6 +110,7 @@ public final class Traces extends TestbedCommand {
         .put("ms", stats.elapsedMillis())
         .put("cpu_ms", cpuMillis)
         .put("cpu_us_per_subgoal", 1000 * cpuMillis / expected.subgoals())
+        .put("confirmed", answer.requireComplete().json().at("/stats/confirmed").asLong())
         .put("facts_read", stats.factsRead())
         .put("bytes", stats.bytes());
   }

@@ -17,7 +17,8 @@ public final class Printer {
           name pass second rate sent complete busy incomplete failed wrong p50_ms p90_ms p99_ms max_ms \
           goodput goodput_of_peak admitted_count missed refused_late admitted_on_time rows \
           facts_read_ratio tuples_shipped_ratio messages \
-          cpu_ms_per_audit cpu_us_per_row failed_origin_sent failed_origin_complete cores \
+          cpu_ms_per_audit cpu_us_per_row subgoals ms cpu_us_per_subgoal \
+          failed_origin_sent failed_origin_complete cores \
           rss_mib threads files\
           """
               .split(" ", -1));
