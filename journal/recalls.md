@@ -43,7 +43,7 @@ These are µs of CPU for each part or lot, in the last two passes of one run eac
 
 So a screen costs about 2.5 times a portfolio at first and 1.8 later, and a recall 3 and 2.5. A first recall became about a tenth to a quarter cheaper, and a later one no cheaper.
 
-- **The starts were worked out in the general tables,** which took a quarter of all samples: the query offered each start's own row, and only a walk's calls are visited. Now a start is a lot with a space before it, which leads only to itself. The tables' share fell to a twentieth, and starts' records are kept too.
+- **The starts were worked out in the general tables,** which took a quarter of all samples: the query offered each start's own row, and only a walk's calls are visited. Now a start is a lot with a space before it, which leads only to itself. The tables' share fell to a tenth, and starts' records are kept too.
 - **The calls, the packs and the notices each worked out a lot's contents,** since rules share a call only if they use the same columns. One relation now serves all. A recall reads 3.1 million facts, and read 5.4.
 - **A screen looked for every part's suppliers,** though only a part with no declaration needs them. We could not measure that gain by itself.
 
@@ -55,7 +55,7 @@ A table of the inputs that a part has ever had would spare a screen most of its 
 
 ## An independent check
 
-[The form check](../acceptance/form-check/README.md) has a model that was written from the interface and the manual before its author read this code. On real nodes it compared over 15,000 answers of five forms, with and without kept tables, and found no false pass.
+[The form check](../acceptance/form-check/README.md) has a model that was written from the interface and the manual before its author read this code. On real nodes it compared over 11,000 answers of five forms, with and without kept tables, and found no false pass.
 Each difference was the model's. In an incomplete answer a part is in doubt until something raw is seen inside it; a stranger's part is a settled finding; a product is spared its own loop; and a non-member's part is judged by the audited product's lines.
 It caught both bugs that we planted in the table of tokens: to ignore a row's days, and its other lookups.
 
