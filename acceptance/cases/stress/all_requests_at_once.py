@@ -12,6 +12,9 @@ import functools
 import http.client
 import json
 import random
+import re
+import signal
+import threading
 import time
 import urllib.request
 from collections import Counter, defaultdict
@@ -28,6 +31,7 @@ SIZES = [30, 300, 3_000, 30_000]
 UPLOAD_SIZES = [30, 300, 3_000, 3_000, 30_000, 100_000]
 UPLOAD_SECONDS = 900
 SLACK_SECONDS = 30  # This is a test of hangs. The promise check holds verdicts to their deadlines.
+STALL_SECONDS = 300  # A request that is this old is described, so that a run which is cut off still says why.
 IDLE_GAUGES = ["request_memory_bytes", "request_spilled_bytes", "query_running", "query_sites", "query_waiting"]
 
 outcomes, faults = Counter(), []
@@ -77,6 +81,18 @@ def fault(text):
     print(time.strftime("%T"), "FAULT:", text, flush=True)
 
 
+def describe_stall(cluster, what):
+    """Prints the loads under way, and where each thread of an upload is."""
+    print(time.strftime("%T"), "STALLED:", what, [send(cluster, peer, "GET", "/load", timeout=5) for peer in FED])
+    for node in cluster.nodes:
+        cluster.signal(node, signal.SIGQUIT)
+        time.sleep(2)
+        for stack in log_of(cluster, node).rpartition("Full thread dump")[2].split("\n\n"):
+            if "server.http.load" in stack:
+                print(node, *re.findall(r"at org\.peerlog\S*\((\S+)\)", stack)[:12])
+    print(end="", flush=True)
+
+
 def hang_up(cluster, chance, peer, method, path, body, kind):
     """Leaves in the middle of the body, or without reading the reply."""
     address = urlsplit(cluster.nodes[cluster.peers[peer]["primary"]]["url"]).netloc
@@ -95,7 +111,10 @@ def request(cluster, chance, label, about, seconds, peer, method, path, body, ki
         hang_up(cluster, chance, peer, method, path, body, kind)
         outcomes[label, "hung up"] += 1
         return []
+    alarm = threading.Timer(STALL_SECONDS, describe_stall, [cluster, f"{label} of {about} at {peer}"])
+    alarm.start()
     status, reply = send(cluster, peer, method, path, body, kind, timeout=seconds + SLACK_SECONDS)
+    alarm.cancel()
     is_answer = (path, status) == ("/query", 200)
     lines = [json.loads(line) for line in reply.splitlines() if line.strip()] if is_answer else []
     missing = lines[-1].get("missing") if lines else None
@@ -188,6 +207,7 @@ def check_at_rest(cluster):
         fault("a copy is not serving, or not in step")
     if not eventually(lambda: not work_left(cluster), 60):
         fault(f"a minute after the last client left: {work_left(cluster)}")
+        describe_stall(cluster, "work is left")
     for shape in SHAPES:
         answer = form(cluster, shape, "upstream", part=number(shape, SIZES[0], "top"))
         if (answer[1]["status"], answer[1].get("findings")) != ("complete", 1):
