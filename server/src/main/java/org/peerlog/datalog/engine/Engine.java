@@ -131,12 +131,16 @@ public final class Engine {
     if (backlogMillis > 0) {
       health.heardBacklog(node, backlogMillis, coordinatorContext.directory(), host.nowMillis());
     }
+    boolean isAnswer = message instanceof Message.Report || message instanceof VisitReply;
+    if (isAnswer) { // Other frames come from origins, just when their own queries keep them busy.
+      health.heardLoad(node, LoadNote.busyPercentOf(frame), host.nowMillis());
+    }
     dispatch(node, message, frame.length);
     if (message instanceof Message.Opening) {
       sites.countWork(message.attempt(), host.workMillis() - began);
     }
     drainLoopback();
-    if (message instanceof Message.Report || message instanceof VisitReply) {
+    if (isAnswer) {
       sites.catchUp(message, this::drainLoopback);
       drainLoopback();
     }
@@ -155,7 +159,7 @@ public final class Engine {
 
   public void restored(int node) {
     boolean wasLost = health.isLost(node);
-    health.restored(node);
+    health.restored(node, coordinatorContext.directory(), host.nowMillis());
     sites.restored(node);
     if (wasLost) {
       advanceAll(coordinator -> coordinator.holdVersionsAt(node));
