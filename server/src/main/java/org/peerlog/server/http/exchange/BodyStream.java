@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A request's body as a stream, for one reader off the event loop. The socket is read only a little
  * ahead of that reader, so a fast client waits in TCP and not in memory.
+ *
+ * <p>Invariant: once a read has failed, every later one fails at once. A parser may read on while
+ * it closes, and would wait for bytes that never come.
  */
 public final class BodyStream extends InputStream {
   private static final Logger LOG = LoggerFactory.getLogger(BodyStream.class);
@@ -38,6 +41,7 @@ public final class BodyStream extends InputStream {
   private int partsTaken;
   private boolean started;
   private boolean ended;
+  private boolean hasFailed;
   private long receivedBytes;
   private Duration silence = Duration.ZERO;
 
@@ -77,8 +81,18 @@ public final class BodyStream extends InputStream {
     return count;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The markers are empty, and known by identity.
   private boolean advance() throws IOException {
+    if (hasFailed) {
+      throw new IOException("the body could not be read");
+    }
+    hasFailed = true;
+    boolean hasMore = awaitBytes();
+    hasFailed = false;
+    return hasMore;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The markers are empty, and known by identity.
+  private boolean awaitBytes() throws IOException {
     if (!started) {
       started = true;
       exchange.memory().reserve((long) PARTS_AHEAD * PART_BYTES);
