@@ -32,6 +32,35 @@ That is 100 portfolios at once on 100 nodes, three of which are eight times as s
 Two more changes are for the audits beside it. A long visit's slices are an eighth as long, since its records come from disk.
 And all of an engine's long walks share a window of 24,576 calls, or about 2 MB of replies. Before, 200 replies could come at once, and an origin with 4 MB unread works on them out of turn.
 
+## Figures
+
+Each line is one run of the model, on one seed. No constant was tuned on it. Frames include the audits' 160,000 or so. Alone, the audits had a p50 of 0.33 s, a p90 of 0.59 and a p99 of 2.0, which unknown loops set.
+
+| | median; last portfolio, s | visits | pings and pongs | mappings' frames | audits: p50, p90, p99, s |
+|---|---|---|---|---|---|
+| before | 72; 112 | 252,000 | 106,000 | 442,000 | 0.45, 2.0, 11.8 |
+| after | 44; 84 | 198,000 | 38,000 | 52,000 | 0.39, 1.4, 3.5 |
+| after, but with the old pings | 69; 108 | 202,000 | 94,000 | 41,000 | 0.41, 1.2, 8.5 |
+| with mappings | 45; 82 | 184,000 | 38,000 | 204,000 | 0.41, 1.6, 3.7 |
+| with rounds of one second | 40; 82 | 244,000 | 38,000 | 30,000 | 0.40, 1.5, 3.7 |
+| with whole slices | 44; 85 | 198,000 | 35,000 | 41,000 | 0.44, 1.4, 5.4 |
+| with no window | 43; 81 | 197,000 | 38,000 | 41,000 | 0.39, 1.3, 3.4 |
+
+**Nearly all the gain in time is from the pings.** Longer rounds and no mappings save frames, and no time at this size. The window showed nothing, since these portfolios are too small to fill it, so it is only a bound.
+The audits' p99 is 1.7 times its own, and their p90 2.4 times, against a goal of 1.5. The model had no probes, so their pause is tested and not measured. Nothing here has run on many machines.
+
+## Fewer frames by day
+
+"Leaves last" needs to know that a call is a leaf before it is made, and only its maker knows. We tried what an origin can do alone: in a round to 16 nodes or more, a node with few calls sits one round out.
+These are 400 audits asked a second time, at 200 a second, on 400 modelled nodes with 8 billion facts.
+
+| who sits out | frames | p50, p90, ms |
+|---|---|---|
+| nobody | 799 | 328, 492 |
+| a node with under 4 calls | 726 | 458, 590 |
+| with under 100, unless that is all of them | 750 | 383, 604 |
+
+A tenth of the frames costs two fifths more wait, so it was not kept. Of the rest, 80 are the ends of queries, which find no visit to ride in when each origin asks seldom.
 
 
 ## The writes to disk
