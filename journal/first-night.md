@@ -57,10 +57,10 @@ These are 400 audits asked a second time, at 200 a second, on 400 modelled nodes
 | who sits out | frames | p50, p90, ms |
 |---|---|---|
 | nobody | 799 | 328, 492 |
-| a node with under 4 calls | 726 | 458, 590 |
+| a node with under 4 calls | 726 | 436, 590 |
 | with under 100, unless that is all of them | 750 | 383, 604 |
 
-A tenth of the frames costs two fifths more wait, so it was not kept. Of the rest, 80 are the ends of queries, which find no visit to ride in when each origin asks seldom.
+A tenth of the frames costs a third more wait, so it was not kept. Of the rest, 80 are the ends of queries, which find no visit to ride in when each origin asks seldom.
 
 
 ## The writes to disk

@@ -4,7 +4,7 @@
 - Promises: P74
 - Tests: stress/expiring_asks_about_every_day.py, promises/expiring_outgrows_its_memory.py
 - Kind: operations
-- Symptom: If many makers' own rules read `today` for more than a certificate's last day, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, 2,000 such parts and 90 days are too many.
+- Symptom: If many makers' own rules read `today` for more than a certificate's last day, `expiring` can end with `limit` although its answer is small. On heaps of 384 MiB, 32,000 such parts and 90 days are too many.
 - Workaround: Ask for a shorter period, or give the asked node a larger heap.
 
 ## How it showed
@@ -30,5 +30,7 @@ The two kinds of rule in that run are no longer asked about each day: see [certi
 | 500 | 23,486 tuples | 141,296 tuples |
 | 2,000 | 93,896 tuples | `limit` |
 | 8,000 | `limit` | `limit` |
+
+That table is from before the tables kept less on the heap ([B917](B917-portfolio-without-a-product-list-ends-with-limit.md)). Since then, in one run each, 8,000 parts and 90 days completed, and 32,000 ended with `limit` in the form's own memory.
 
 Sending only the changes was not tried. It needs a new derived relation, which makers on 0.2.0 lack. And today a day with no row fails the part, where it would then pass it, so the changes would have to be counted.

@@ -1,4 +1,4 @@
-"""A maker of 8,000 parts has a rule for recalls from a given day. `expiring` looks 90 days ahead. The control has no such rule."""
+"""A maker of 32,000 parts has a rule for recalls from a given day. `expiring` looks 90 days ahead. The control has no such rule."""
 
 from _stress import CONTROL, SITE, conclude, form, load, told
 from cluster import running
@@ -8,7 +8,7 @@ RECALLS = """
 .decl recall(part: text, day: date).
 status(P, "recalled") :- recall(P, Day), Day <= today.
 """
-PARTS, KITS = [f"P{i}" for i in range(8_000)], [f"KIT{i}" for i in range(160)]
+PARTS, KITS = [f"P{i}" for i in range(32_000)], [f"KIT{i}" for i in range(160)]
 
 with running(["acme", "beta"], 2, "-Xmx384m") as cluster:
     cluster.put_rules("beta", peerlog("rules", "standard").stdout + ("" if CONTROL else RECALLS))
