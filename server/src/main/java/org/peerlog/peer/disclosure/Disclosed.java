@@ -9,6 +9,7 @@ public sealed interface Disclosed {
    * What one query took from one relation, through one peer's calls.
    *
    * @param version the one that it read, or 0 if that is not known
+   * @param confirmed how many of the bindings had their tuples only confirmed
    */
   record Entry(
       long timeMillis,
@@ -19,8 +20,14 @@ public sealed interface Disclosed {
       String asker,
       String relation,
       long bindings,
-      long tuples)
-      implements Disclosed {}
+      long tuples,
+      long confirmed)
+      implements Disclosed {
+    Entry withConfirmed(long count) {
+      return new Entry(
+          timeMillis, query, version, caller, origin, asker, relation, bindings, tuples, count);
+    }
+  }
 
   /**
    * Entries that a failing disk or a crash cost. The log says so, rather than look whole.

@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.AnswerListener;
@@ -28,6 +29,8 @@ import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.Link;
 import org.peerlog.datalog.engine.path.PathForgeries;
@@ -74,8 +77,7 @@ import org.peerlog.supply.sweep.SweepGuard;
  * -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no
  * member ask one. {@code -Dslow=7,8} makes those nodes {@code -Dslowness} times as slow, {@code
  * -Dlarge} is how many suppliers have four cores, {@code -Dtwins=true} places copies on twins, and
- * {@code -Dbacklog=false} has none tell of its backlog. A seventh number in a run is the stream of
- * its audits, so that a run can repeat an earlier one.
+ * {@code -Dbacklog=false} has none tell of its backlog. {@code -Dkept=true} has origins keep tables. A seventh number in a run is the stream of its audits, so that a run can repeat an earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -108,6 +110,8 @@ public final class RelayBenchmark implements Snapshots {
   private static final int LARGE_NODES = Integer.getInteger("large", BUSIEST_ORIGINS);
   private static final boolean IS_AT_MAKER = Boolean.getBoolean("atMaker");
   private static final boolean HAS_CERTIFIERS = !"false".equals(System.getProperty("certifiers"));
+
+  private static final boolean KEEPS_TABLES = Boolean.getBoolean("kept");
 
   /** The last frames of an audit may wait so long for company. */
   private static final long TRAILING_MICROS = 60_000_000;
@@ -266,7 +270,7 @@ public final class RelayBenchmark implements Snapshots {
     framesByKind.replaceAll((_, all) -> Math.round((double) all / count));
     waits.sort(null);
     long lasted = due - began;
-    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit %s, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
+    return "mean %.0f, p50 %d, p90 %d, p99 %d, most %d ms, %.1f%% over 1 s; %d frames an audit %s, in %d packets and %d kB, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
         .formatted(
             waits.stream().mapToLong(wait -> wait).average().orElseThrow(),
             waits.get(count / 2),
@@ -277,6 +281,7 @@ public final class RelayBenchmark implements Snapshots {
             frames / count,
             framesByKind,
             packets / 2 / count,
+            bytes / 1000 / count,
             100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
             machines.stream()
                 .sorted(Comparator.comparingLong(each -> -each.busyMicros))
@@ -372,6 +377,9 @@ public final class RelayBenchmark implements Snapshots {
     private final IntSet writtenTo = new IntOpenHashSet();
     private final IntSet readFrom = new IntOpenHashSet();
 
+    private final KeptStore kept =
+        new KeptStore(new KeptStore.Settings(1L << 30, 1L << 29, 1, Map.of()), new MemoryFiles());
+
     private Engine engine;
     private Hints hints;
     private int cores = 1;
@@ -412,6 +420,11 @@ public final class RelayBenchmark implements Snapshots {
               hints);
       engine = new Engine(context, this);
       planTurn();
+    }
+
+    @Override
+    public @Nullable KeptStore keptStore() {
+      return KEEPS_TABLES ? kept : null;
     }
 
     void submit(Runnable event) {
