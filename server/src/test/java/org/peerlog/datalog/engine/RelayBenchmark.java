@@ -77,7 +77,9 @@ import org.peerlog.supply.sweep.SweepGuard;
  * -DatMaker=true} asks each audit at its subject's maker, and {@code -Dcertifiers=false} has no
  * member ask one. {@code -Dslow=7,8} makes those nodes {@code -Dslowness} times as slow, {@code
  * -Dlarge} is how many suppliers have four cores, {@code -Dtwins=true} places copies on twins, and
- * {@code -Dbacklog=false} has none tell of its backlog. {@code -Dkept=true} has origins keep tables. A seventh number in a run is the stream of its audits, so that a run can repeat an earlier one.
+ * {@code -Dbacklog=false} has none tell of its backlog. {@code -Dkept=true} has origins keep
+ * tables. A seventh number in a run is the stream of its audits, so that a run can repeat an
+ * earlier one.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);

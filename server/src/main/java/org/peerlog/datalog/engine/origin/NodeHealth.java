@@ -100,12 +100,13 @@ public final class NodeHealth {
   }
 
   /** Those that have given trouble of late, and the busy ones that this query is to go round. */
-  IntSet shunned(long query, Directory directory, long now) {
+  IntSet shunned(long query, boolean isOverload, Directory directory, long now) {
     shunnedUntil.values().removeIf(until -> until <= now);
     IntSet shunned = new IntOpenHashSet(shunnedUntil.keySet());
     backlogged.addAvoided(shunned, directory.nodes().size(), now);
     shunned.addAll(
-        twins.avoided(query, directory, node -> shunned.contains(node) || isSilent(node), now));
+        twins.avoided(
+            query, isOverload, directory, node -> shunned.contains(node) || isSilent(node), now));
     return shunned;
   }
 }

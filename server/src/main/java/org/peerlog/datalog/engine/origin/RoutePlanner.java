@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Route;
 
@@ -27,6 +28,7 @@ final class RoutePlanner {
 
   private final CoordinatorContext context;
   private final long query;
+  private final LoadListener load;
   private final int originNode;
   private final int originPeer;
   private final NodeHealth health;
@@ -49,7 +51,8 @@ final class RoutePlanner {
 
   private record Cut(int reporter, int silent) {}
 
-  RoutePlanner(CoordinatorContext context, long query, int originPeer) {
+  RoutePlanner(CoordinatorContext context, long query, int originPeer, LoadListener load) {
+    this.load = load;
     this.context = context;
     this.query = query;
     this.originPeer = originPeer;
@@ -180,7 +183,9 @@ final class RoutePlanner {
     IntSet down = health.down(now);
     down.addAll(lackOrigin.keySet());
     IntSet shunned =
-        cuts.isEmpty() ? health.shunned(query, context.directory(), now) : new IntOpenHashSet();
+        cuts.isEmpty()
+            ? health.shunned(query, load.expectsLoad(), context.directory(), now)
+            : new IntOpenHashSet();
     cuts.forEach(
         (cut, failures) -> {
           if (failures != 2) {

@@ -23,8 +23,11 @@ final class TwinLoads {
   /** Below this, a node keeps the queries that parity gives it. */
   private static final double BUSY = 0.4;
 
-  /** Twins that are both so busy keep their queries, since admission needs steady routes. */
+  /** A twin that is so busy takes no more. */
   private static final double FULL = 0.95;
+
+  /** Queries then book with the nodes that they usually need, and must mostly go to those. */
+  private static final double FULL_IN_OVERLOAD = 0.7;
 
   /** So that a full node is still heard from. */
   private static final double LEAST_SPARE = 0.03;
@@ -96,14 +99,16 @@ final class TwinLoads {
    *
    * @param isTroubled whether a node is no relief, whatever its load
    */
-  IntArrayList avoided(long query, Directory directory, IntPredicate isTroubled, long now) {
+  IntArrayList avoided(
+      long query, boolean isOverload, Directory directory, IntPredicate isTroubled, long now) {
     follow(directory);
+    double full = isOverload ? FULL_IN_OVERLOAD : FULL;
     var avoided = new IntArrayList(0);
     for (Int2ObjectMap.Entry<Twin> each : twins.int2ObjectEntrySet()) {
       Twin twin = each.getValue();
       if ((twin.load >= BUSY || now < twin.warmAt)
           && draw(query, each.getIntKey())
-              < shareToMove(twin.loadAt(now), twins.get(twin.other).loadAt(now))
+              < shareToMove(twin.loadAt(now), full - twins.get(twin.other).loadAt(now))
           && !isTroubled.test(twin.other)) {
         avoided.add(each.getIntKey());
       }
@@ -115,9 +120,9 @@ final class TwinLoads {
    * Of the queries that parity gives a node, which are half of all. Twins then get their reads in
    * proportion to the squares of what they can spare.
    */
-  private static double shareToMove(double load, double othersLoad) {
+  private static double shareToMove(double load, double othersSpare) {
     double own = Math.max(LEAST_SPARE, FULL - load);
-    double others = Math.max(0, FULL - othersLoad);
+    double others = Math.max(0, othersSpare);
     return load < BUSY ? 0 : (others * others - own * own) / (others * others + own * own);
   }
 

@@ -41,7 +41,8 @@ class TwinLoadsTest {
       loads.cameBack(random.nextInt(40), directory, 9000);
       int troubled = random.nextInt(40);
 
-      IntList avoided = loads.avoided(round, directory, node -> node == troubled, 9000);
+      IntList avoided =
+          loads.avoided(round, /* isOverload= */ false, directory, node -> node == troubled, 9000);
 
       avoidedInAll += avoided.size();
       for (int node : avoided) {
@@ -61,6 +62,14 @@ class TwinLoadsTest {
     assertThat(shareAvoidingFirst(loaded(60, 70), 0)).isZero();
     assertThat(shareAvoidingFirst(loaded(100, 95), 0)).isZero();
     assertThat(shareAvoidingFirst(loaded(80, 30), 0)).isBetween(0.85, 0.95);
+  }
+
+  @Test
+  void inAnOverloadOnlyATwinWithMuchToSpareTakesMore() {
+    for (int query = 0; query < 100; query++) {
+      assertThat(loaded(100, 75).avoided(query, true, TWINS, _ -> false, 0).size()).isZero();
+    }
+    assertThat(loaded(100, 30).avoided(1, true, TWINS, _ -> false, 0).size()).isOne();
   }
 
   @Test
@@ -97,7 +106,9 @@ class TwinLoadsTest {
       TwinLoads loads = origins.get(origin);
       int usual = origin % 2;
       int used =
-          loads.avoided(random.nextLong(), TWINS, _ -> false, now).contains(usual)
+          loads
+                  .avoided(random.nextLong(), /* isOverload= */ false, TWINS, _ -> false, now)
+                  .contains(usual)
               ? 1 - usual
               : usual;
       backlog[used] += millisEach[used];
@@ -126,13 +137,17 @@ class TwinLoadsTest {
 
   private static TwinLoads following(Directory directory) {
     var loads = new TwinLoads();
-    assertThat(loads.avoided(0, directory, _ -> false, 0).size()).isZero();
+    assertThat(loads.avoided(0, /* isOverload= */ false, directory, _ -> false, 0).size()).isZero();
     return loads;
   }
 
   private static double shareAvoidingFirst(TwinLoads loads, long now) {
     return LongStream.range(0, 2000)
-            .filter(query -> loads.avoided(query, TWINS, _ -> false, now).contains(0))
+            .filter(
+                query ->
+                    loads
+                        .avoided(query, /* isOverload= */ false, TWINS, _ -> false, now)
+                        .contains(0))
             .count()
         / 2000.0;
   }
