@@ -343,8 +343,8 @@ final class Solver extends Interpreter {
   }
 
   /**
-   * Whether the same call, but for the columns that it wants, has had no answer. A maker whose
-   * certifier gave no date goes on to ask whether there is any, which would take a round trip.
+   * Whether the same call, but for the columns that it wants, has had no answer. Rules that have
+   * been given no value often go on to ask whether there is any, which would take a round trip.
    */
   private boolean isKnownToBeEmpty(Goal goal, RemoteCall wanted) {
     var earlier = new RemoteCall();
