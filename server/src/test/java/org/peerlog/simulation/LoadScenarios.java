@@ -6,6 +6,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.peerlog.datalog.directory.Peer;
@@ -24,6 +27,8 @@ import org.peerlog.simulation.workload.AuditMix.Subject;
 record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) {
   /** The load before and around a scenario, as a share of the capacity. */
   private static final double USUAL_LOAD = 0.5;
+
+  private static final Map<List<Object>, AtomicReference<Outcome>> KEPT = new ConcurrentHashMap<>();
 
   /** What became of some audits. */
   record Outcome(List<LoadedAudit> audits) {
@@ -211,8 +216,12 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
   }
 
   Outcome steady(double load, int seconds) {
-    LoadedCluster cluster = warm(start());
-    return outcome(cluster, cluster.run(load * capacity, seconds));
+    return once(
+        List.of("steady", load, seconds),
+        () -> {
+          LoadedCluster cluster = warm(start());
+          return outcome(cluster, cluster.run(load * capacity, seconds));
+        });
   }
 
   /** As {@link #steady}, with the promise check's deadlines, and so much CPU for each request. */
@@ -233,9 +242,13 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
 
   /** An overload of the network, which makes no worker busy. */
   Outcome networkOverload(double load, int seconds) {
-    LoadedCluster cluster = LoadedCluster.withNetworkCapacity(seed, nodes, capacity);
-    cluster.conditions = conditions;
-    return outcome(cluster, warm(cluster).run(load * capacity, seconds));
+    return once(
+        List.of("network", load, seconds),
+        () -> {
+          LoadedCluster cluster = LoadedCluster.withNetworkCapacity(seed, nodes, capacity);
+          cluster.conditions = conditions;
+          return outcome(cluster, warm(cluster).run(load * capacity, seconds));
+        });
   }
 
   /** The usual load, from five seconds after an overload has ended. */
@@ -247,9 +260,13 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
 
   /** So many audits, asked within so many seconds, in a cluster that has nothing else to do. */
   Outcome burst(int audits, double seconds) {
-    LoadedCluster cluster = warm(start());
-    cluster.finish();
-    return outcome(cluster, cluster.run(audits / seconds, seconds));
+    return once(
+        List.of("burst", audits, seconds),
+        () -> {
+          LoadedCluster cluster = warm(start());
+          cluster.finish();
+          return outcome(cluster, cluster.run(audits / seconds, seconds));
+        });
   }
 
   /** Every try of a burst whose clients ask again after a 429, as the project's own do. */
@@ -321,11 +338,15 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
 
   /** The audits at other origins, while a member floods the largest audit under so many names. */
   Outcome elsewhereBesideFlood(int names) {
-    LoadedCluster cluster = warm(start());
-    flood(cluster, names);
-    int flooded = cluster.directory.peers().get(cluster.quietPeer).primary();
-    List<LoadedAudit> all = cluster.run(USUAL_LOAD * capacity, 20);
-    return outcome(cluster, all.stream().filter(audit -> !audit.isAt(flooded)).toList());
+    return once(
+        List.of("elsewhere", names),
+        () -> {
+          LoadedCluster cluster = warm(start());
+          flood(cluster, names);
+          int flooded = cluster.directory.peers().get(cluster.quietPeer).primary();
+          List<LoadedAudit> all = cluster.run(USUAL_LOAD * capacity, 20);
+          return outcome(cluster, all.stream().filter(audit -> !audit.isAt(flooded)).toList());
+        });
   }
 
   /** One token's audits, which are the same whether or not another floods their origin. */
@@ -396,14 +417,32 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
 
   /** A hundred of the largest audits at once, from many origins, of which only a few can fit. */
   Outcome surge() {
-    LoadedCluster cluster = start();
-    List<LoadedAudit> audits =
-        cluster.offer(
-            2000,
-            0.05,
-            () -> cluster.ask(cluster.mix.anyOrigin(), "all", cluster.mix.largestSubject()));
-    cluster.pass(1);
-    return outcome(cluster, audits);
+    return once(
+        List.of("surge"),
+        () -> {
+          LoadedCluster cluster = start();
+          List<LoadedAudit> audits =
+              cluster.offer(
+                  2000,
+                  0.05,
+                  () -> cluster.ask(cluster.mix.anyOrigin(), "all", cluster.mix.largestSubject()));
+          cluster.pass(1);
+          return outcome(cluster, audits);
+        });
+  }
+
+  /** A run depends only on its seed and arguments, so the tests that judge it can share it. */
+  private Outcome once(List<Object> arguments, Supplier<Outcome> scenario) {
+    var kept = KEPT.computeIfAbsent(List.of(this, arguments), _ -> new AtomicReference<>());
+    synchronized (kept) {
+      if (kept.get() instanceof Outcome known) {
+        return known;
+      }
+      Outcome outcome = scenario.get();
+      outcome.audits.forEach(LoadedAudit::forgetCluster);
+      kept.set(outcome);
+      return outcome;
+    }
   }
 
   private LoadedCluster start() {

@@ -1,6 +1,5 @@
 package org.peerlog.simulation;
 
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -11,10 +10,16 @@ final class Scheduler {
   static final long MILLISECOND = 1_000 * MICROSECOND;
   static final long SECOND = 1_000 * MILLISECOND;
 
-  private record Event(long time, long number, Runnable action) {}
+  private record Event(long time, long number, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return time == other.time
+          ? Long.compare(number, other.number)
+          : Long.compare(time, other.time);
+    }
+  }
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::number));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final boolean tracing;
   private long now;
   private long made;

@@ -350,16 +350,22 @@ public final class Admissions implements Queries {
 
   /** A query reports a queue only once it has got through, so silence shows little in a crowd. */
   private boolean isUnlikelyToBeQueued(RunningQuery query, long now) {
-    if (bookings.isAHubSlowToReply(now)) {
+    boolean isLocal = query.ticket().account.shape.isLocal;
+    if (!isLocal && bookings.isAHubSlowToReply(now)) {
       return false;
     }
     boolean isColdAndBusy = usedMillis < COLD_MILLIS && book.hasBeenBusySince(query.askedAt);
     boolean cameInACrowd =
         query.startedAt >= query.ticket().dueAt || book.ownOpen() > running.size();
     boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy && !cameInACrowd;
-    return isAlone
-        ? now - query.startedAt >= 3 * TICK_MILLIS
-        : now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now);
+    if (!isAlone) {
+      return now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now);
+    }
+    // A surge may have left each origin alone. Only the replies to its first visits can show that.
+    long firstVisitsAt = query.startedAt + 3 * TICK_MILLIS;
+    return now >= firstVisitsAt
+        && query.isHardlyQueued(now)
+        && (isLocal || !bookings.isAnyReplyOwedSince(firstVisitsAt, now));
   }
 
   synchronized void ending(RunningQuery query) {

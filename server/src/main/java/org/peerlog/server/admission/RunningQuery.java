@@ -113,8 +113,12 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
    */
   boolean isWorkedOn(long now) {
     return !hasMetAFullNode
-        && 5 * load.queuedMillis() < now - startedAt
+        && isHardlyQueued(now)
         && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
+  }
+
+  boolean isHardlyQueued(long now) {
+    return 5 * load.queuedMillis() < now - startedAt;
   }
 
   /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */
