@@ -8,10 +8,11 @@ import org.peerlog.simulation.LoadedCluster.Conditions;
 
 /**
  * Runs a scenario in one kind of cluster, on so many seeds side by side, and prints each result.
- * {@code -Dload.seed=500} makes that the first seed.
+ * {@code -Dload.seed=500} makes that the first seed. Tune admission on such seeds, and never on the
+ * usual ones.
  */
 record LoadRuns(int nodes, int capacity, Conditions network, int seeds) {
-  private static final long FIRST_SEED = Long.getLong("load.seed", 9301);
+  private static final long FIRST_SEED = Long.getLong("load.seed", 52001);
 
   <T> List<T> each(Function<LoadScenarios, T> scenario) {
     String test =

@@ -63,6 +63,9 @@ final class Account {
 
   long overloadedUntil = Long.MIN_VALUE;
 
+  /** When the last of its queries that was refused for a node's warning had been asked. */
+  long outrankedAt = Long.MIN_VALUE;
+
   /** What each of its places counts for, as of the book's last review. */
   long placeMicros;
 
@@ -102,6 +105,11 @@ final class Account {
 
   boolean isUntried() {
     return cost.ended < 0.01;
+  }
+
+  /** Whether a query that was asked then came in a surge, behind one that has lost its place. */
+  boolean isBehindAnOutranked(long askedAt) {
+    return askedAt >= outrankedAt && askedAt < outrankedAt + Ticket.DUE_MILLIS;
   }
 
   boolean isForeign() {

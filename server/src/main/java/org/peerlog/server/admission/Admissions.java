@@ -317,14 +317,22 @@ public final class Admissions implements Queries {
     } else if (isDue) {
       withdraw(query, Reason.LATE, now);
     } else if (query.isAtLastChance(now) && wasBookedInError(query, isLoaded, now)) {
+      if (query.wasStarved) {
+        query.ticket().account.outrankedAt = query.askedAt;
+      }
       withdraw(query, Reason.MISJUDGED, now);
     }
   }
 
-  /** Under load, a query that allows only a few seconds has no time to make up for a slow start. */
+  /**
+   * A token's first query has no price, so a node's warning of a surge is all there is to go by.
+   * Under load, a query that allows only a few seconds has no time to make up for a slow start.
+   */
   private boolean wasBookedInError(RunningQuery query, boolean isLoaded, long now) {
     long shortMillis = now < coldCrowdUntil ? SHORT_COLD_DEADLINE_MILLIS : SHORT_DEADLINE_MILLIS;
-    return query.ticket().isOneTooMany(now)
+    Account account = query.ticket().account;
+    return (account.isUntried() && (query.wasStarved || account.isBehindAnOutranked(query.askedAt)))
+        || query.ticket().isOneTooMany(now)
         || (isLoaded && query.deadline - query.askedAt < shortMillis);
   }
 
@@ -358,14 +366,9 @@ public final class Admissions implements Queries {
     boolean cameInACrowd =
         query.startedAt >= query.ticket().dueAt || book.ownOpen() > running.size();
     boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy && !cameInACrowd;
-    if (!isAlone) {
-      return now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now);
-    }
-    // A surge may have left each origin alone. Only the replies to its first visits can show that.
-    long firstVisitsAt = query.startedAt + 3 * TICK_MILLIS;
-    return now >= firstVisitsAt
-        && query.isHardlyQueued(now)
-        && (isLocal || !bookings.isAnyReplyOwedSince(firstVisitsAt, now));
+    // A surge may have left each origin alone. Only the query's own reports can show that.
+    return (isAlone && now - query.startedAt >= 3 * TICK_MILLIS && (isLocal || query.movesFreely()))
+        || (now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now));
   }
 
   synchronized void ending(RunningQuery query) {

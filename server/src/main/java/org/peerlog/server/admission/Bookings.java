@@ -182,18 +182,9 @@ final class Bookings {
 
   /** A hub that has just filled can say so only once it gets round to this origin's visit. */
   boolean isAHubSlowToReply(long now) {
-    return keepers(now).stream().anyMatch(keeper -> isSlowToReply(keeper.neighbour, now));
-  }
-
-  /** Whether any node has yet to reply to what it was sent by then. */
-  boolean isAnyReplyOwedSince(long time, long now) {
-    return neighbours.values().stream()
-        .anyMatch(each -> each.owesReplySince <= time && isSlowToReply(each, now));
-  }
-
-  private static boolean isSlowToReply(Neighbour other, long now) {
-    long since = other.owesReplySince;
-    return since < now - SLOW_REPLY_MILLIS && since > now - NO_REPLY_MILLIS;
+    return keepers(now).stream()
+        .mapToLong(keeper -> keeper.neighbour.owesReplySince)
+        .anyMatch(since -> since < now - SLOW_REPLY_MILLIS && since > now - NO_REPLY_MILLIS);
   }
 
   boolean isAnyNodeSilent() {

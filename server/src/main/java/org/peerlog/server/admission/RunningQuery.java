@@ -52,6 +52,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   volatile boolean hasMetAFullNode;
 
+  /** Whether some node has said that others keep it waiting for too long. */
+  volatile boolean wasStarved;
+
   /** Its refusal is on its way, and no verdict may overtake it. */
   volatile boolean isWithdrawn;
 
@@ -68,7 +71,6 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   private final Admissions.Host host;
   private volatile Queries.@Nullable Client client;
   private volatile Load load = Load.NONE;
-  private volatile boolean wasStarved;
   private volatile int nodesReached;
   private volatile boolean isLong;
 
@@ -113,12 +115,14 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
    */
   boolean isWorkedOn(long now) {
     return !hasMetAFullNode
-        && isHardlyQueued(now)
+        && 5 * load.queuedMillis() < now - startedAt
         && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
   }
 
-  boolean isHardlyQueued(long now) {
-    return 5 * load.queuedMillis() < now - startedAt;
+  /** Whether it has had work, or come far, with no sign of a queue. Silence shows neither. */
+  boolean movesFreely() {
+    return load.queuedMillis() < Math.max(LONG_MILLIS, load.workedMillis())
+        && (load.workedMillis() > 0 || nodesReached >= FEW_NODES);
   }
 
   /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */

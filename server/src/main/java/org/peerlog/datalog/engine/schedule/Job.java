@@ -64,7 +64,8 @@ final class Job {
   /** Takes the turn that begins at a time. */
   LongConsumer turn = _ -> {};
 
-  Runnable warnIfStarved = () -> {};
+  /** Warns the origin, once, that its query is starved here. */
+  Runnable warn = () -> {};
 
   Job(long query, Asker asker, long deadline) {
     this.query = query;
@@ -92,6 +93,10 @@ final class Job {
   /** Whether so much has gone of the time that it had when it opened. */
   boolean hasUsed(double share, long now) {
     return now - openedAt > share * (deadline - openedAt);
+  }
+
+  boolean isStarved() {
+    return 3 * criticalPath.load().queuedMillis() > allowedMillis();
   }
 
   long allowedMillis() {

@@ -1,7 +1,9 @@
 package org.peerlog.datalog.engine.schedule;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Load;
@@ -69,6 +71,11 @@ final class RunQueue {
 
   private static final int FEW_LARGE_SITES = 8;
 
+  /** See {@link #outrankedInASurge}. */
+  private static final int SURGE_SITES = 16;
+
+  private static final int SPARED_IN_A_SURGE = 4;
+
   /** A sweep visits every site of a lane, so there is none more often than this. */
   private static final long HEAVY_SWEEP_MILLIS = 25;
 
@@ -92,6 +99,11 @@ final class RunQueue {
   private long arrivals;
   private long turns;
   private int closedJobs;
+
+  /** How many sites have lately had their first turn, and how many have proved large. */
+  private double newSites;
+
+  private double newLarge;
 
   /** Whether an asker may have turned heavy since the small lane was last swept. */
   private boolean hasHeavyNews;
@@ -248,6 +260,7 @@ final class RunQueue {
     if (next != null) {
       countWait(next, now);
       next.leaveBacklog(true, now);
+      newSites += next.hasHadTurn ? 0 : 1;
       next.hasHadTurn = true;
       next.isQueued = false;
       turns++;
@@ -271,7 +284,9 @@ final class RunQueue {
   }
 
   void countWork(Job job, long millis, long now) {
+    boolean wasSmall = job.workedMillis <= Job.LARGE_MILLIS;
     job.workedMillis += millis;
+    newLarge += wasSmall && job.workedMillis > Job.LARGE_MILLIS ? 1 : 0;
     usage.add(job.asker, millis, now);
     hasHeavyNews |= usage.isHeavy(job.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
@@ -280,13 +295,29 @@ final class RunQueue {
     }
   }
 
-  /** Those that are closed are dropped on the way. */
-  List<Job> waiting() {
+  /** Those whose origins are to be warned. Closed sites are dropped on the way. */
+  List<Job> starved(long now) {
     List<Job> open = new ArrayList<>();
     for (Lane lane : lanes) {
       lane.removeIf(job -> job.isClosed || !open.add(job));
     }
-    return open;
+    open.forEach(job -> countWait(job, now));
+    return Stream.concat(open.stream().filter(Job::isStarved), outrankedInASurge(open, now)).toList();
+  }
+
+  /**
+   * If most of the sites that have been served have proved large, so probably will the many that
+   * wait. Every node spares the same oldest few, and the rest can still be refused in time.
+   */
+  private Stream<Job> outrankedInASurge(List<Job> open, long now) {
+    boolean areMostLarge = 2 * newLarge > Math.max(newSites, SPARED_IN_A_SURGE);
+    newLarge /= 2;
+    newSites /= 2;
+    List<Job> young =
+        open.stream().filter(job -> areMostLarge && now - job.askedAt < YOUNG_MILLIS).toList();
+    return young.size() < SURGE_SITES
+        ? Stream.empty()
+        : young.stream().sorted(Comparator.comparingLong(job -> job.askedAt)).skip(SPARED_IN_A_SURGE);
   }
 
   boolean hasLightWork() {

@@ -51,7 +51,7 @@ public final class SiteScheduler implements Scheduler {
     var site = new ScheduledSite(task, job);
     job.askedAt = askedAt;
     job.turn = site::takeTurn;
-    job.warnIfStarved = site::warnIfStarved;
+    job.warn = site::warn;
     return site;
   }
 
@@ -70,7 +70,7 @@ public final class SiteScheduler implements Scheduler {
     long now = clocks.nowMillis();
     if (now >= nextWarningsAt) {
       nextWarningsAt = now + WARNINGS_MILLIS;
-      runQueue.waiting().forEach(job -> job.warnIfStarved.run());
+      runQueue.starved(now).forEach(job -> job.warn.run());
     }
     if (runQueue.next(now) instanceof Job job) {
       job.turn.accept(now);
@@ -131,9 +131,8 @@ public final class SiteScheduler implements Scheduler {
     }
 
     /** A site that gets no turn is silent, so its origin would take it for slow in itself. */
-    private void warnIfStarved() {
-      runQueue.countWait(job, clocks.nowMillis());
-      if (!hasWarned && 3 * job.criticalPath.load().queuedMillis() > job.allowedMillis()) {
+    private void warn() {
+      if (!hasWarned) {
         hasWarned = true;
         task.warnOrigin();
       }
