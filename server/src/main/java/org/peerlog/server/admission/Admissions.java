@@ -367,7 +367,9 @@ public final class Admissions implements Queries {
         query.startedAt >= query.ticket().dueAt || book.ownOpen() > running.size();
     boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy && !cameInACrowd;
     // A surge may have left each origin alone. Only the query's own reports can show that.
-    return (isAlone && now - query.startedAt >= 3 * TICK_MILLIS && (isLocal || query.movesFreely()))
+    return (isAlone
+            && now - query.startedAt >= 3 * TICK_MILLIS
+            && (isLocal || query.movesFreely(now)))
         || (now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now));
   }
 

@@ -32,6 +32,7 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   private static final int FEW_NODES = 4;
 
   private static final long LAST_CHANCE_MILLIS = 750;
+  private static final long WARNED_MILLIS = 850;
   private static final long TOO_LATE_MILLIS = 950;
 
   final long id;
@@ -119,10 +120,13 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
         && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
   }
 
-  /** Whether it has had work, or come far, with no sign of a queue. Silence shows neither. */
-  boolean movesFreely() {
+  /**
+   * Whether it has had work, or come far, with no sign of a queue. Silence shows neither, until a
+   * node with a surge would have warned it.
+   */
+  boolean movesFreely(long now) {
     return load.queuedMillis() < Math.max(LONG_MILLIS, load.workedMillis())
-        && (load.workedMillis() > 0 || nodesReached >= FEW_NODES);
+        && (load.workedMillis() > 0 || nodesReached >= FEW_NODES || now - askedAt >= WARNED_MILLIS);
   }
 
   /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */

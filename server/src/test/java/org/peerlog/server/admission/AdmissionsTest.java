@@ -521,6 +521,19 @@ class AdmissionsTest {
   }
 
   @Test
+  void aLoneQueryThatHearsNothingCanStillBeRefusedWhenANodeWarnsOfASurge() {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    for (; now < 950; now += 25) {
+      if (now == 700) {
+        client.started.getFirst().starved();
+      }
+      tick(1);
+    }
+    assertThat(client.confirmations).isZero();
+    assertThat(client.wasRefusedPromptly()).isTrue();
+  }
+
+  @Test
   void everyQueryIsDecidedOnceAndInTimeWhateverComesAndGoes() {
     var random = new SplittableRandom(1);
     for (int i = 0; i < 20_000; i++) {

@@ -3,8 +3,8 @@ package org.peerlog.datalog.engine.schedule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Load;
 import org.peerlog.datalog.fairness.FairQueue;
@@ -302,7 +302,8 @@ final class RunQueue {
       lane.removeIf(job -> job.isClosed || !open.add(job));
     }
     open.forEach(job -> countWait(job, now));
-    return Stream.concat(open.stream().filter(Job::isStarved), outrankedInASurge(open, now)).toList();
+    return Stream.concat(open.stream().filter(Job::isStarved), outrankedInASurge(open, now))
+        .toList();
   }
 
   /**
@@ -317,7 +318,9 @@ final class RunQueue {
         open.stream().filter(job -> areMostLarge && now - job.askedAt < YOUNG_MILLIS).toList();
     return young.size() < SURGE_SITES
         ? Stream.empty()
-        : young.stream().sorted(Comparator.comparingLong(job -> job.askedAt)).skip(SPARED_IN_A_SURGE);
+        : young.stream()
+            .sorted(Comparator.comparingLong(job -> job.askedAt))
+            .skip(SPARED_IN_A_SURGE);
   }
 
   boolean hasLightWork() {

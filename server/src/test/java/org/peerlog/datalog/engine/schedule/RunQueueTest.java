@@ -40,6 +40,38 @@ class RunQueueTest {
   }
 
   @Test
+  void inASurgeOfLargeQueriesAllButTheOldestFewAreWarnedAtOnce() {
+    openBurst(40);
+    work(5, 50);
+    assertThat(queue.starved(now))
+        .extracting(job -> job.query)
+        .hasSize(36)
+        .doesNotContain(0L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void aFewLargeQueriesInABurstOfSmallOnesGetNobodyWarned() {
+    openBurst(400);
+    for (int i = 0; i < 40; i++) {
+      queue.countWork(next(), i % 8 == 0 ? 50 : 2, now);
+    }
+    assertThat(queue.starved(now + 300)).isEmpty();
+  }
+
+  @Test
+  void aLightLoadOfLargeQueriesGetsNobodyWarned() {
+    openBurst(12);
+    work(5, 50);
+    assertThat(queue.starved(now)).isEmpty();
+  }
+
+  private void openBurst(int queries) {
+    for (int query = 0; query < queries; query++) {
+      open(query, new Asker(query, "auditor")).askedAt = now - queries + query;
+    }
+  }
+
+  @Test
   void aClaimOfAgeOvertakesNobody() {
     open(1, AUDITOR);
     now++;
