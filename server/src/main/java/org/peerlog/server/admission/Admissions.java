@@ -125,6 +125,7 @@ public final class Admissions implements Queries {
   private long usedMillis;
   private long quickQueries;
   private volatile long loadedUntil = Long.MIN_VALUE;
+  private volatile long crowdedUntil = Long.MIN_VALUE;
   private volatile long coldCrowdUntil = Long.MIN_VALUE;
   private volatile boolean needsTicks;
 
@@ -251,9 +252,7 @@ public final class Admissions implements Queries {
           waiting.decideWaiting(now);
           bookings.giveUpWaiting(now);
           usedMillis += running.isEmpty() ? 0 : TICK_MILLIS;
-          if (forecast.hasSignOfLoad(now) || (usedMillis < COLD_MILLIS && isCrowded())) {
-            loadedUntil = now + LOADED_MILLIS;
-          }
+          noteSignsOfLoad(now);
           boolean isLoaded = isLoaded(now);
           for (RunningQuery query : List.copyOf(running.values())) {
             setSmall(query, query.provesSmall(now));
@@ -265,6 +264,21 @@ public final class Admissions implements Queries {
         /* mayNeedTicks= */ false);
   }
 
+  private void noteSignsOfLoad(long now) {
+    if (forecast.hasSignOfLoad(now)) {
+      loadedUntil = now + LOADED_MILLIS;
+    }
+    if (usedMillis < COLD_MILLIS && isCrowded()) {
+      crowdedUntil = now + LOADED_MILLIS;
+    }
+    // Queries that wait for a silent node, while this one rests, have gathered and are no crowd.
+    if (now < crowdedUntil
+        && !book.hasBeenBusySince(now - 3 * TICK_MILLIS)
+        && bookings.isAnyNodeSilent()) {
+      crowdedUntil = now;
+    }
+  }
+
   /** False on a node that holds no query. */
   public boolean needsTicks() {
     return needsTicks;
@@ -273,7 +287,7 @@ public final class Admissions implements Queries {
   /** Needs no lock. */
   boolean hasLatelySeenLoad() {
     long now = host.nowMillis();
-    return now < loadedUntil || forecast.hasSignOfLoad(now);
+    return now < Math.max(loadedUntil, crowdedUntil) || forecast.hasSignOfLoad(now);
   }
 
   /** Needs no lock. */
@@ -286,7 +300,7 @@ public final class Admissions implements Queries {
   }
 
   private boolean isLoaded(long now) {
-    return now < loadedUntil || waiting.isOverloaded(now) || bookings.isAKeeperFull(now);
+    return now < Math.max(loadedUntil, crowdedUntil) || waiting.isOverloaded(now) || bookings.isAKeeperFull(now);
   }
 
   /**
@@ -369,7 +383,7 @@ public final class Admissions implements Queries {
     // A surge may have left each origin alone. Only the query's own reports can show that.
     return (isAlone
             && now - query.startedAt >= 3 * TICK_MILLIS
-            && (isLocal || query.movesFreely(now)))
+            && (isLocal || query.movesFreely(bookings.areKeepersIdle(now), now)))
         || (now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now));
   }
 

@@ -187,6 +187,10 @@ final class Bookings {
         .anyMatch(since -> since < now - SLOW_REPLY_MILLIS && since > now - NO_REPLY_MILLIS);
   }
 
+  boolean areKeepersIdle(long now) {
+    return keepers(now).stream().allMatch(keeper -> keeper.neighbour.itsOffer.bookedMillis() == 0);
+  }
+
   boolean isAnyNodeSilent() {
     return neighbours.values().stream().anyMatch(each -> each.isSilent);
   }

@@ -124,9 +124,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
    * Whether it has had work, or come far, with no sign of a queue. Silence shows neither, until a
    * node with a surge would have warned it.
    */
-  boolean movesFreely(long now) {
+  boolean movesFreely(boolean areHubsIdle, long now) {
     return load.queuedMillis() < Math.max(LONG_MILLIS, load.workedMillis())
-        && (load.workedMillis() > 0 || nodesReached >= FEW_NODES || now - askedAt >= WARNED_MILLIS);
+        && (load.workedMillis() > 0 || nodesReached >= FEW_NODES || (areHubsIdle && now - askedAt >= WARNED_MILLIS));
   }
 
   /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */

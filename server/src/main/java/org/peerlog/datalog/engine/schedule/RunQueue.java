@@ -72,7 +72,7 @@ final class RunQueue {
   private static final int FEW_LARGE_SITES = 8;
 
   /** See {@link #outrankedInASurge}. */
-  private static final int SURGE_SITES = 16;
+  private static final int SURGE_SITES = 24;
 
   private static final int SPARED_IN_A_SURGE = 4;
 
@@ -100,7 +100,7 @@ final class RunQueue {
   private long turns;
   private int closedJobs;
 
-  /** How many sites have lately had their first turn, and how many have proved large. */
+  /** How many young sites have lately had their first turn, and how many have proved large. */
   private double newSites;
 
   private double newLarge;
@@ -260,7 +260,7 @@ final class RunQueue {
     if (next != null) {
       countWait(next, now);
       next.leaveBacklog(true, now);
-      newSites += next.hasHadTurn ? 0 : 1;
+      newSites += !next.hasHadTurn && isYoung(next, now) ? 1 : 0;
       next.hasHadTurn = true;
       next.isQueued = false;
       turns++;
@@ -286,7 +286,7 @@ final class RunQueue {
   void countWork(Job job, long millis, long now) {
     boolean wasSmall = job.workedMillis <= Job.LARGE_MILLIS;
     job.workedMillis += millis;
-    newLarge += wasSmall && job.workedMillis > Job.LARGE_MILLIS ? 1 : 0;
+    newLarge += wasSmall && job.workedMillis > Job.LARGE_MILLIS && isYoung(job, now) ? 1 : 0;
     usage.add(job.asker, millis, now);
     hasHeavyNews |= usage.isHeavy(job.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
@@ -315,12 +315,17 @@ final class RunQueue {
     newLarge /= 2;
     newSites /= 2;
     List<Job> young =
-        open.stream().filter(job -> areMostLarge && now - job.askedAt < YOUNG_MILLIS).toList();
+        open.stream().filter(job -> areMostLarge && isYoung(job, now)).toList();
     return young.size() < SURGE_SITES
         ? Stream.empty()
         : young.stream()
             .sorted(Comparator.comparingLong(job -> job.askedAt))
             .skip(SPARED_IN_A_SURGE);
+  }
+
+  /** One with minutes to spare stands aside, and so is part of no surge. */
+  private static boolean isYoung(Job job, long now) {
+    return now - job.askedAt < YOUNG_MILLIS && !job.hasTimeToSpare(now);
   }
 
   boolean hasLightWork() {
