@@ -12,7 +12,9 @@ import org.peerlog.bench.command.Restart;
 import org.peerlog.bench.command.Run;
 import org.peerlog.bench.command.Sizes;
 import org.peerlog.bench.command.SmallOrigin;
+import org.peerlog.bench.command.Sync;
 import org.peerlog.bench.command.TestbedCommand;
+import org.peerlog.bench.command.Traces;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -29,8 +31,10 @@ import picocli.CommandLine.ScopeType;
       Sizes.class,
       Burst.class,
       Night.class,
+      Sync.class,
       Overload.class,
       Guards.class,
+      Traces.class,
       Restart.class,
       SmallOrigin.class,
       Compare.class,
