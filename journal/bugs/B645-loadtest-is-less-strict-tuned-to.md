@@ -4,7 +4,7 @@
 - Promises: P49, P52
 - Tests: LoadTest
 - Kind: tests
-- Symptom: `LoadTest` gates only on the seeds that admission was tuned on. On another, 6 of the 26 cases that were run fail.
+- Symptom: Two of `LoadTest`'s rows for bursts gate only on the seeds that admission was tuned on. On others, a burst at 40 nodes had up to 101 admitted audits miss, and 7% of one that fits 400 nodes was refused.
 
 ## How it showed
 
@@ -23,6 +23,7 @@ Each run is again held to the bounds from before those commits: on goodput, miss
 ## What is left
 
 With `-Dload.seed=77001`, five of 53 cases failed at fae2f5a7 with the fix of B1910, of the same five kinds as [before](../booking.md): two bursts, a surge at slow nodes, and two overloads of 400 nodes. Admission was not tuned again, since those seeds would then be tuning seeds too.
-`surgesAtSlowNodesFareAsWellOnUntunedSeeds` runs the quickest of the five, and is expected to fail.
 
 On the new walk, admission was mended on the test's own seeds again. From seed 31001, [six of the 26 rows that were run fail](../overload.md#booking-on-the-new-walk).
+
+The test has since [moved to the seeds from 52001](../overload.md#the-load-tests-seeds), but for those two rows. `burstsAtFortyNodesFareAsWellOnUntunedSeeds` is expected to fail.

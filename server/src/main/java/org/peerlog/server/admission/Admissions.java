@@ -300,7 +300,9 @@ public final class Admissions implements Queries {
   }
 
   private boolean isLoaded(long now) {
-    return now < Math.max(loadedUntil, crowdedUntil) || waiting.isOverloaded(now) || bookings.isAKeeperFull(now);
+    return now < Math.max(loadedUntil, crowdedUntil)
+        || waiting.isOverloaded(now)
+        || bookings.isAKeeperFull(now);
   }
 
   /**

@@ -126,7 +126,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
    */
   boolean movesFreely(boolean areHubsIdle, long now) {
     return load.queuedMillis() < Math.max(LONG_MILLIS, load.workedMillis())
-        && (load.workedMillis() > 0 || nodesReached >= FEW_NODES || (areHubsIdle && now - askedAt >= WARNED_MILLIS));
+        && (load.workedMillis() > 0
+            || nodesReached >= FEW_NODES
+            || (areHubsIdle && now - askedAt >= WARNED_MILLIS));
   }
 
   /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */

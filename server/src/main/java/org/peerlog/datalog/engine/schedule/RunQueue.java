@@ -314,8 +314,7 @@ final class RunQueue {
     boolean areMostLarge = 2 * newLarge > Math.max(newSites, SPARED_IN_A_SURGE);
     newLarge /= 2;
     newSites /= 2;
-    List<Job> young =
-        open.stream().filter(job -> areMostLarge && isYoung(job, now)).toList();
+    List<Job> young = open.stream().filter(job -> areMostLarge && isYoung(job, now)).toList();
     return young.size() < SURGE_SITES
         ? Stream.empty()
         : young.stream()
