@@ -1,10 +1,8 @@
 package org.peerlog.peer.copy;
 
-import static java.util.function.Predicate.not;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 import static org.peerlog.datalog.value.Invariants.check;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -14,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import org.peerlog.datalog.store.OpenQuery;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.QueryReader;
@@ -201,10 +199,13 @@ public final class Readers {
   }
 
   private List<OpenQuery> dropFairly() {
-    List<Kept> newestFirst = List.copyOf(versions.reversed().values());
-    List<OpenQuery> all = new ArrayList<>(newestFirst.size());
-    all.addAll(fairly(newestFirst.stream().filter(this::mayBeOpen).map(Kept::query).toList()));
-    all.addAll(fairly(newestFirst.stream().filter(not(this::mayBeOpen)).map(Kept::query).toList()));
+    List<OpenQuery> open = new ArrayList<>();
+    List<OpenQuery> others = new ArrayList<>(versions.size());
+    for (Kept kept : versions.reversed().values()) {
+      (mayBeOpen(kept) ? open : others).add(kept.query);
+    }
+    List<OpenQuery> all = fairly(open);
+    all.addAll(fairly(others));
     List<OpenQuery> dropped = all.subList(ReplicationLimits.MOST_READERS, all.size());
     for (OpenQuery query : dropped) {
       if (versions.remove(nameOf(query)) instanceof Kept kept && mayBeOpen(kept)) {
@@ -238,20 +239,27 @@ public final class Readers {
 
   /** The first of each share, then the second of each, and so on. */
   private static List<OpenQuery> fairly(List<OpenQuery> queries) {
-    Map<Integer, List<OpenQuery>> byOrigin = groups(queries, OpenQuery::originNode);
-    byOrigin.replaceAll((_, share) -> inTurns(groups(share, OpenQuery::senderNode)));
+    List<List<OpenQuery>> byOrigin = groups(queries, OpenQuery::originNode);
+    byOrigin.replaceAll(share -> inTurns(groups(share, OpenQuery::senderNode)));
     return inTurns(byOrigin);
   }
 
-  private static Map<Integer, List<OpenQuery>> groups(
-      List<OpenQuery> queries, Function<OpenQuery, Integer> node) {
-    return queries.stream().collect(groupingBy(node, LinkedHashMap::new, toList()));
+  private static List<List<OpenQuery>> groups(
+      List<OpenQuery> queries, ToIntFunction<OpenQuery> node) {
+    var groups = new Int2ObjectLinkedOpenHashMap<List<OpenQuery>>();
+    for (OpenQuery query : queries) {
+      groups.computeIfAbsent(node.applyAsInt(query), (int _) -> new ArrayList<>()).add(query);
+    }
+    return new ArrayList<>(groups.values());
   }
 
-  private static List<OpenQuery> inTurns(Map<Integer, List<OpenQuery>> groups) {
+  private static List<OpenQuery> inTurns(List<List<OpenQuery>> groups) {
+    if (groups.size() == 1) {
+      return groups.getFirst();
+    }
     List<OpenQuery> ordered = new ArrayList<>();
     Queue<Iterator<OpenQuery>> waiting = new ArrayDeque<>();
-    groups.values().forEach(group -> waiting.add(group.iterator()));
+    groups.forEach(group -> waiting.add(group.iterator()));
     while (!waiting.isEmpty()) {
       Iterator<OpenQuery> group = waiting.remove();
       ordered.add(group.next());

@@ -22,7 +22,9 @@ public enum MetadataKeys {
   FORGOTTEN('f'),
   /** By a time on the wall clock: a version that both copies were serving by then. */
   SERVED('t'),
-  /** By query: the version that is kept for it. */
+  /** By a rising number: some changes to the versions that are kept for queries. */
+  READERS('q'),
+  /** By query: the version that release 0.3.0 has kept for it. */
   READER('r'),
   /** The one list of the times at which a copy has forgotten readers. */
   READER_LOSSES('o'),
