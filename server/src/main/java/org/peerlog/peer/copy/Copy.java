@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.store.ConflictException;
 import org.peerlog.datalog.store.Pin;
@@ -63,6 +64,14 @@ public interface Copy {
    *     completes on a replication thread, which must not be held up.
    */
   CompletableFuture<Long> write(Write write);
+
+  /**
+   * The same, for a caller that can spare the copy's threads a wake-up. Before this returns, the
+   * helper may be given work for the disk. It must run that soon, and without interruption.
+   */
+  default CompletableFuture<Long> write(Write write, Executor helper) {
+    return write(write);
+  }
 
   /**
    * The newest version, once its write could be acknowledged. The primary shows a version before

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.store.Pin;
@@ -21,6 +22,11 @@ public record GuardedCopy(Copy copy, Guard guard) implements Copy {
   @Override
   public CompletableFuture<Long> write(Write write) {
     return guard.submit(() -> copy.write(write));
+  }
+
+  @Override
+  public CompletableFuture<Long> write(Write write, Executor helper) {
+    return guard.submit(() -> copy.write(write, helper));
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -187,6 +188,11 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   @Override
+  public CompletableFuture<Long> write(Write write, Executor helper) {
+    return gate.write(write, unheld -> submit(unheld, helper));
+  }
+
+  @Override
   public WriteHold holdWrites(Set<String> relations) throws InterruptedException {
     return gate.hold(relations);
   }
@@ -216,17 +222,22 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   private CompletableFuture<Long> submit(Write write) {
+    return submit(write, node.pool());
+  }
+
+  private CompletableFuture<Long> submit(Write write, Executor first) {
     var pending = new PendingWrite(write, node.timer(), node.meters());
-    return post(pending, copy -> copy.write(write, pending));
+    return post(pending, copy -> copy.write(write, pending), first);
   }
 
   @Override
   public CompletableFuture<Long> forget(long before) {
     var pending = new PendingWrite(PendingWrite.FACTS_WAIT, node.timer(), node.meters());
-    return post(pending, copy -> copy.forget(before, pending));
+    return post(pending, copy -> copy.forget(before, pending), node.pool());
   }
 
-  private CompletableFuture<Long> post(PendingWrite pending, Consumer<Replicator> request) {
+  private CompletableFuture<Long> post(
+      PendingWrite pending, Consumer<Replicator> request, Executor first) {
     mailbox.post(
         () -> {
           if (lifecycle.replicator() instanceof Replicator replicator) {
@@ -234,7 +245,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
           } else {
             pending.failed(new UnavailableException(status.reason()));
           }
-        });
+        },
+        first);
     return pending.outcome();
   }
 

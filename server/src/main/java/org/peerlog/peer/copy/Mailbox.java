@@ -53,8 +53,13 @@ final class Mailbox {
   }
 
   void post(Runnable event) {
+    post(event, pool);
+  }
+
+  /** If no turn is under way, that executor is given the next, and must take it soon. */
+  void post(Runnable event, Executor first) {
     events.add(event);
-    wake();
+    wake(first, () -> takeTurn(/* isQuick= */ false));
   }
 
   /** For an event that takes no time if the owner {@linkplain Owner#isSteady is steady}. */

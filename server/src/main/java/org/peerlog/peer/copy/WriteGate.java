@@ -35,9 +35,18 @@ final class WriteGate {
     this.submit = submit;
   }
 
-  synchronized CompletableFuture<Long> write(Write write) {
+  CompletableFuture<Long> write(Write write) {
+    return write(write, submit);
+  }
+
+  /**
+   * @param submitNow takes the write, unless that is held
+   */
+  synchronized CompletableFuture<Long> write(
+      Write write, Function<Write, CompletableFuture<Long>> submitNow) {
     if (!isHeld(write)) {
-      return pass(write);
+      lastSubmitted = submitNow.apply(write);
+      return lastSubmitted;
     }
     waiting.add(new Waiting(write, new CompletableFuture<>()));
     return waiting.getLast().outcome;

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ final class FakeCopy implements Copy, Snapshot {
   /** Runs in each watched read. */
   volatile Runnable onWatchedRead = () -> {};
 
+  volatile Consumer<Executor> onHelp = _ -> {};
   volatile Runnable onHold = () -> {};
   volatile Runnable onBackup = () -> {};
 
@@ -97,6 +100,12 @@ final class FakeCopy implements Copy, Snapshot {
   public CompletableFuture<Long> write(Write write) {
     writes.add(write);
     return outcome.apply(writes.size());
+  }
+
+  @Override
+  public CompletableFuture<Long> write(Write write, Executor helper) {
+    onHelp.accept(helper);
+    return write(write);
   }
 
   @Override

@@ -265,6 +265,38 @@ public final class Exchange {
     return interruptibly(OWN_THREADS, work);
   }
 
+  /** Work that other threads finish. */
+  public interface Beginning<T> {
+    /**
+     * @param afterwards takes tasks for the same thread, which no interruption then reaches
+     */
+    CompletableFuture<T> begin(Executor afterwards) throws InterruptedException;
+  }
+
+  /** As {@link #onOwnThread}, but the thread does not wait for the outcome. */
+  public <T> Future<T> beginOnOwnThread(Beginning<T> work) {
+    memory.reserve(THREAD_BYTES);
+    var task = new Interruptible();
+    onInterrupt(_ -> task.interrupt());
+    var begun = new CompletableFuture<CompletableFuture<T>>();
+    Future<T> outcome = await(begun.thenCompose(rest -> rest));
+    OWN_THREADS.execute(
+        () -> {
+          List<Runnable> afterwards = new ArrayList<>(1);
+          try {
+            begun.complete(task.call(() -> work.begin(afterwards::add)));
+          } catch (Throwable failure) {
+            Failures.stopIfFatal(failure);
+            begun.completeExceptionally(
+                failure instanceof InterruptedException ? whyInterrupted() : failure);
+          } finally {
+            var _ = Thread.interrupted();
+            afterwards.forEach(Runnable::run);
+          }
+        });
+    return outcome.andThen(_ -> memory.release(THREAD_BYTES));
+  }
+
   /** An interruption of the request interrupts the work's thread. */
   private <T> Future<T> interruptibly(Executor threads, Callable<T> work) {
     var task = new Interruptible();

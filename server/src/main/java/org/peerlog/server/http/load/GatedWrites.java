@@ -1,6 +1,7 @@
 package org.peerlog.server.http.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
@@ -8,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -26,6 +27,7 @@ import org.peerlog.peer.store.load.Section;
 import org.peerlog.peer.store.load.Staging;
 import org.peerlog.peer.trust.Keys;
 import org.peerlog.server.http.exchange.Call;
+import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.FairSemaphore;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.supply.feed.Identifiers;
@@ -39,6 +41,9 @@ import org.peerlog.supply.gate.WayIn;
 
 /** Takes the writes that arrive whole, of single facts or of rules, through a {@link Load}. */
 public final class GatedWrites {
+  /** So few leave no file that would be slow to delete on the event loop. */
+  private static final int FEW_ROWS = 100;
+
   private final Supplier<Directory> directory;
   private final WriteQueue queue = new WriteQueue();
 
@@ -60,8 +65,7 @@ public final class GatedWrites {
         .map(version -> Json.object().put("version", version))
         .recover(
             failure ->
-                (failure instanceof CompletionException ? failure.getCause() : failure)
-                        instanceof StaleException
+                Load.causeOf(failure) instanceof StaleException
                     ? judgeAndSave(call, facts, options)
                     : Future.failedFuture(failure));
   }
@@ -145,21 +149,45 @@ public final class GatedWrites {
 
   private Future<ObjectNode> start(
       Call call, LoadOptions options, Merge merge, Consumer<Staging> addRows) {
-    return call.exchange()
-        .onOwnThread(
-            () -> {
-              // Its body is bounded, so it waits for no upload's turn.
-              try (var turn = new LoadTurn(call.exchange(), new FairSemaphore(1));
-                  var staging = LoadRoutes.stage(call, call.latest().program(), turn)) {
+    Exchange exchange = call.exchange();
+    // Its body is bounded, so it waits for no upload's turn.
+    var turn = new LoadTurn(exchange, new FairSemaphore(1));
+    Staging staging = LoadRoutes.stage(call, call.latest().program(), turn);
+    var load = new AtomicReference<Load>();
+    return exchange
+        .beginOnOwnThread(
+            helper -> {
+              boolean isBegun = false;
+              try (turn) {
                 addRows.accept(staging);
                 turn.received(staging.rows());
                 var progress = new LoadProgress(call.peer().id(), options.id());
-                return brief(
-                    new Load(call, directory.get(), options, staging, progress, turn, merge).run());
+                load.set(new Load(call, directory.get(), options, staging, progress, turn, merge));
+                isBegun = options.way() == WayIn.FACTS && staging.rows() <= FEW_ROWS;
+                return isBegun ? load.get().begin(helper) : completedFuture(load.get().run());
               } catch (RuntimeException e) {
-                throw LoadRoutes.refusal(e, call.exchange());
+                throw LoadRoutes.refusal(e, exchange);
+              } finally {
+                if (!isBegun) {
+                  staging.close();
+                }
               }
-            });
+            })
+        .recover(
+            failure ->
+                Load.causeOf(failure) instanceof StaleException
+                    ? exchange.onOwnThread(() -> resume(load.get(), exchange))
+                    : Future.failedFuture(failure))
+        .map(GatedWrites::brief)
+        .andThen(_ -> staging.close());
+  }
+
+  private static ObjectNode resume(Load load, Exchange exchange) throws InterruptedException {
+    try {
+      return load.run();
+    } catch (RuntimeException e) {
+      throw LoadRoutes.refusal(e, exchange);
+    }
   }
 
   private static ObjectNode brief(ObjectNode report) {

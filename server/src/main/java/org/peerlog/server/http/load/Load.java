@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
@@ -129,6 +130,24 @@ final class Load {
     }
   }
 
+  /**
+   * As {@link #run}, for a few facts, but it does not wait for the first attempt's outcome. If that
+   * is a {@link StaleException}, {@link #run} must follow.
+   *
+   * @param helper see {@link org.peerlog.peer.copy.Copy#write(Write, Executor)}
+   */
+  CompletableFuture<ObjectNode> begin(Executor helper) throws InterruptedException {
+    Snapshot latest = latestIfAt(ifVersion, call);
+    try {
+      if (!request.isDryRun() && latest.version() > 0) {
+        return attempt(latest, write -> call.copy().write(write, helper));
+      }
+    } catch (UnreadableException _) {
+      // That version has been forgotten meanwhile.
+    }
+    return CompletableFuture.completedFuture(run());
+  }
+
   private ObjectNode runOnLatest() throws InterruptedException {
     Snapshot latest = latestIfAt(ifVersion, call);
     boolean needsRules = latest.version() == 0 && request.options().way() != WayIn.RULES;
@@ -166,29 +185,48 @@ final class Load {
   private ObjectNode save() throws InterruptedException {
     for (int left = SPARE_ATTEMPTS; left > 0; ) {
       Snapshot named = ifVersion.isPresent() ? latestIfAt(ifVersion, call) : null;
-      try (WriteHold hold = contended.isEmpty() ? null : call.copy().holdWrites(contended)) {
-        return attempt(
-            named == null ? call.latest() : named, hold == null ? call.copy()::write : hold::write);
-      } catch (StaleException e) {
-        left -= contended.addAll(e.relations()) ? 0 : 1;
+      int held = contended.size();
+      try (WriteHold hold = held == 0 ? null : call.copy().holdWrites(contended)) {
+        return await(
+            attempt(
+                named == null ? call.latest() : named,
+                hold == null ? call.copy()::write : hold::write));
+      } catch (StaleException _) {
+        left -= contended.size() > held ? 0 : 1;
       }
     }
     throw Refusal.unavailable("the copies keep losing touch, and nothing was saved; send it again");
   }
 
-  private ObjectNode attempt(Snapshot stored, Function<Write, CompletableFuture<Long>> writer) {
+  private CompletableFuture<ObjectNode> attempt(
+      Snapshot stored, Function<Write, CompletableFuture<Long>> writer) {
     Judged judged = judge(stored);
     Comparison staged = judged.staged();
     ObjectNode report = judged.report();
     progress.begin(Phase.SAVING, report.path("added").asLong() + report.path("removed").asLong());
     Write write = merge.toWrite(staged, ifVersion, progress::reached);
     turn.close(); // It may have to wait for another load's hold, and that load for a turn.
-    try {
-      return report.put("version", await(writer.apply(write)));
-    } catch (UnavailableException | StoreFailedException e) {
+    return writer
+        .apply(write)
+        .thenApply(version -> report.put("version", version))
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(noteFailure(failure)));
+  }
+
+  private Throwable noteFailure(Throwable failure) {
+    Throwable cause = causeOf(failure);
+    if (cause instanceof StaleException stale) {
+      contended.addAll(stale.relations());
+    } else if (cause instanceof UnavailableException || cause instanceof StoreFailedException) {
       isInDoubt = true;
-      throw Refusal.unavailable(e.getMessage() + "; the write may or may not take effect");
+      return Refusal.unavailable(cause.getMessage() + "; the write may or may not take effect");
     }
+    return cause;
+  }
+
+  static Throwable causeOf(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
+        ? cause
+        : failure;
   }
 
   private record Judged(Comparison staged, ObjectNode report) {}
@@ -287,7 +325,7 @@ final class Load {
   }
 
   /** Nothing stops a write now: a refusal would say that it has not happened. */
-  static long await(CompletableFuture<Long> outcome) {
+  static <T> T await(CompletableFuture<T> outcome) {
     try {
       return outcome.join();
     } catch (CompletionException e) {
