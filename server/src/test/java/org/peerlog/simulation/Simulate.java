@@ -57,11 +57,19 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--walks", description = "Ask only pulled walks; goes with --liar and --outages.")
   boolean walks;
 
+  @Option(
+      names = "--kept",
+      description = "Have origins keep tables; goes with --liar and --outages.")
+  boolean kept;
+
   @Option(names = "--consults", description = "Have one node forge a walk's calls to certifiers.")
   boolean consults;
 
   @Option(names = "--busy", description = "Have nodes be busy at random; goes with --paths.")
   boolean busy;
+
+  @Option(names = "--twins", description = "Have twins share reads by load; goes with --liar.")
+  boolean twins;
 
   @Option(names = "--far", description = "Put the nodes far apart, for walks and paths.")
   boolean far;
@@ -126,11 +134,17 @@ final class Simulate implements Callable<Integer> {
     if (threeCopies) {
       return Simulation.runWithThreeCopies(seed, lostDisks, trace);
     }
+    if (twins) {
+      return Simulation.runWithTwins(seed, liar, trace);
+    }
     if (far) {
       return Simulation.runFarApart(seed, trace);
     }
     if (consults) {
       return Simulation.runWithForgedConsults(seed, trace);
+    }
+    if (kept) {
+      return Simulation.runWithKeptTables(seed, liar, outages, trace);
     }
     if (walks) {
       return Simulation.runWithWalks(seed, liar, outages, trace);
@@ -170,6 +184,7 @@ final class Simulate implements Callable<Integer> {
         failure,
         (paths ? " --paths" : "")
             + (probes ? " --probes" : "")
+            + (kept ? " --kept" : "")
             + (walks ? " --walks" : "")
             + (threeCopies ? " --three-copies --lost-disks=" + lostDisks : "")
             + (consults ? " --consults" : "")

@@ -23,6 +23,7 @@ import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.simulation.Consortium.Placement;
 import org.peerlog.simulation.ThreeCopies.LostDisks;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.LongChains;
@@ -38,6 +39,7 @@ final class Simulation {
   private static final int QUERIES_REPEATED = 2;
   private static final int REPETITIONS = 3;
   private static final int QUERIES_TO_LEARN_FROM = 6;
+  private static final int NIGHTS = 4;
   private static final long TIME_TO_LEARN = 5 * SECOND;
   private static final long TIME_TO_MAP_AGAIN = 30 * SECOND;
   private static final long TIME_FOR_WALKS_TO_END = 120 * SECOND;
@@ -59,6 +61,9 @@ final class Simulation {
   /** Those that the nodes have learned paths from, which are asked again more often than not. */
   private final List<String> familiarQueries = new ArrayList<>();
 
+  /** Those whose records their origins have kept, which are asked again from there. */
+  private final List<Audit> regulars = new ArrayList<>();
+
   private int proofsToAsk;
   private boolean hasOutages;
   private long linksFromProbes;
@@ -71,7 +76,7 @@ final class Simulation {
 
   private Simulation(
       long seed, Function<Dice, Workload> workloads, boolean proving, boolean tracing) {
-    this(seed, workloads, proving, Learning.NONE, 2, tracing);
+    this(seed, workloads, proving, Learning.NONE, Placement.TWO_COPIES, tracing);
   }
 
   private Simulation(
@@ -79,13 +84,13 @@ final class Simulation {
       Function<Dice, Workload> workloads,
       boolean proving,
       Learning learning,
-      int mostCopies,
+      Placement placement,
       boolean tracing) {
     this.proving = proving;
     boolean learnsPaths = learning != Learning.NONE;
     dice = new Dice(seed);
     scheduler = new Scheduler(tracing);
-    consortium = new Consortium(dice.split(), workloads.apply(dice.split()), scheduler, mostCopies);
+    consortium = new Consortium(dice.split(), workloads.apply(dice.split()), scheduler, placement);
     wiretap = new Wiretap(scheduler);
     var extras = new Dice(~seed);
     network = new Network(scheduler, wiretap, dice.split(), extras);
@@ -149,6 +154,32 @@ final class Simulation {
   }
 
   /**
+   * Copies are on twins whose loads keep changing, so that one query's attempts, and one origin's
+   * queries, read a peer at either copy. Seeds take turns at tables, walks, paths and outages.
+   */
+  static Coverage runWithTwins(long seed, boolean hasLiar, boolean tracing) {
+    int kind = Math.floorMod(seed, 4);
+    Learning learning = kind == 1 ? Learning.BY_QUERIES : Learning.NONE;
+    Function<Dice, Workload> workloads =
+        kind == 0 ? Workload::draw : kind == 1 ? Workload::drawForPaths : Workload::drawForWalks;
+    var run =
+        new Simulation(seed, workloads, /* proving= */ false, learning, Placement.TWINS, tracing);
+    var loads = new Dice(seed + (1L << 41));
+    for (SimulatedNode node : run.network.nodes) {
+      double full = loads.pick(0, 50, 95) / 100.0;
+      node.busyPercent = () -> loads.chance(full) ? 100 : loads.below(30);
+    }
+    if (kind == 1) {
+      run.learnAndSpoilPaths(seed);
+    }
+    run.hasOutages = kind == 3;
+    List<Liar.Lie> lies = kind == 2 && seed % 8 == 2 ? Liar.Lie.ABOUT_CONSULTS : Liar.Lie.IN_WALKS;
+    Liar liar = hasLiar && kind >= 2 ? run.addLiar(seed, lies) : null;
+    Coverage coverage = run.run();
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /**
    * Round trips take over 10 ms, so batches go directly and rounds keep another pace. Even seeds
    * learn paths, and odd ones ask pulled walks. Every third has busy nodes.
    */
@@ -178,7 +209,9 @@ final class Simulation {
   /** Most peers have a second replica, and writes skip either. Odd seeds ask pulled walks. */
   static Coverage runWithThreeCopies(long seed, LostDisks lostDisks, boolean tracing) {
     Function<Dice, Workload> workloads = seed % 2 == 0 ? Workload::draw : Workload::drawForWalks;
-    var run = new Simulation(seed, workloads, /* proving= */ false, Learning.NONE, 3, tracing);
+    var run =
+        new Simulation(
+            seed, workloads, /* proving= */ false, Learning.NONE, Placement.THREE_COPIES, tracing);
     // A node that has started within a few milliseconds of a query may have crashed during it.
     run.scheduler.runUntil(SECOND, () -> false);
     for (Peer peer : run.peers()) {
@@ -204,6 +237,36 @@ final class Simulation {
     }
     Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
     Coverage coverage = run.run();
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /**
+   * Origins keep their walks' records. The same few are asked night after night, and then amid the
+   * usual faults. Every fourth seed has paths too.
+   */
+  static Coverage runWithKeptTables(
+      long seed, boolean hasLiar, boolean hasOutages, boolean tracing) {
+    boolean hasPaths = seed % 4 == 0;
+    Simulation run =
+        hasPaths
+            ? toLearnPaths(seed, Workload::drawLongChains, tracing)
+            : new Simulation(seed, Workload::drawForKeptTables, /* proving= */ false, tracing);
+    run.network.latency += seed % 5 == 0 ? SECOND / 150 : 0;
+    for (SimulatedNode node : run.network.nodes) {
+      node.kept = new KeptDisk(run.scheduler, run.dice.split());
+      node.busyPercent = () -> seed % 7 == 0 ? 60 : 0;
+    }
+    if (hasPaths) {
+      run.learnPaths();
+      run.audits.clear();
+    }
+    Coverage nights = run.keepTables();
+    if (hasPaths) {
+      run.pathFaults.begin();
+    }
+    run.hasOutages = hasOutages;
+    Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
+    Coverage coverage = run.run().plus(nights);
     return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
   }
 
@@ -258,7 +321,9 @@ final class Simulation {
 
   private static Simulation toLearnPaths(
       long seed, Function<Dice, Workload> workloads, Learning learning, boolean tracing) {
-    var run = new Simulation(seed, workloads, /* proving= */ false, learning, 2, tracing);
+    var run =
+        new Simulation(
+            seed, workloads, /* proving= */ false, learning, Placement.TWO_COPIES, tracing);
     if (run.consortium.workload instanceof LongChains chains && chains.hidesKeys()) {
       run.network.keyWatch = new KeyWatch(run.consortium, chains);
     }
@@ -325,6 +390,90 @@ final class Simulation {
     return amidFaults.plus(Coverage.ofRepeats(audits.subList(asked, audits.size())));
   }
 
+  /** Amid no faults, each answer must be the very one that a fresh query gets. */
+  private Coverage keepTables() {
+    IntStream.range(0, 3).forEach(_ -> ask());
+    awaitVerdicts();
+    regulars.addAll(audits);
+    for (int night = 0; night < NIGHTS; night++) {
+      changeOvernight();
+      for (Audit regular : regulars) {
+        if (askAgain(regular, Judge.TIME_ENOUGH) instanceof Audit kept) {
+          awaitVerdicts();
+          Audit fresh = send(kept.text, fresh(kept.question), kept.node);
+          awaitVerdicts();
+          judge.compare(kept, fresh);
+        }
+      }
+    }
+    changeOvernight();
+    Coverage coverage = Coverage.ofNights(audits);
+    audits.clear();
+    return coverage;
+  }
+
+  private void changeOvernight() {
+    scheduler.runUntil(scheduler.now() + SECOND, () -> false);
+    double share = dice.pick(0, 10, 30) / 100.0;
+    for (Peer peer : peers().stream().filter(_ -> dice.chance(share)).toList()) {
+      switch (dice.below(12)) {
+        case 0 -> consortium.restrict(peer);
+        case 1, 2 -> consortium.write(peer);
+        case 3, 4, 5 -> consortium.writeAsBefore(peer);
+        case 6, 7 -> consortium.breakLink(peer);
+        case 8 -> consortium.redirectLink(peer);
+        default -> consortium.writeFacts(peer);
+      }
+    }
+    for (Audit regular : regulars) {
+      KeptDisk disk = requireNonNull(regular.node.kept);
+      if (dice.chance(0.2)) {
+        scheduler.after(dice.below(10 * network.latency), disk::harm);
+      }
+      if (dice.chance(0.2)) {
+        disk.restart();
+        scheduler.runUntil(scheduler.now() + dice.below(SECOND), () -> false);
+      }
+    }
+  }
+
+  private static Question fresh(Question it) {
+    return new Question(
+        it.origin(),
+        it.token(),
+        it.isOwner(),
+        it.query(),
+        it.asOf(),
+        it.epochs(),
+        it.notBefore(),
+        it.today(),
+        it.timeLeft(),
+        it.waited(),
+        it.evidence(),
+        /* isFresh= */ true,
+        it.readBy());
+  }
+
+  /** Now and then it is of the past, or has another date. Null if it can't be asked there now. */
+  private @Nullable Audit askAgain(Audit earlier, long timeLeft) {
+    Question first = earlier.question;
+    Peer origin = first.origin();
+    if (!takesQueries(earlier.node, origin)) {
+      return null;
+    }
+    Map<String, Long> asOf = dice.chance(0.25) ? drawVersions(acknowledged(), origin) : Map.of();
+    Query query = parse(earlier.text, origin, asOf, first.isOwner());
+    if (query == null) {
+      return null;
+    }
+    var today = dice.chance(0.8) ? first.today() : Dates.of("2027-01-0" + dice.between(1, 9));
+    var time = Duration.ofMillis(timeLeft / MILLISECOND);
+    return send(
+        earlier.text,
+        new Question(origin, first.token(), first.isOwner(), query, asOf, today, time),
+        earlier.node);
+  }
+
   /** Amid no faults, the deepest of a few queries are repeated, with time for walks in between. */
   private void learnPaths() {
     if (dice.chance(0.7)) {
@@ -366,21 +515,12 @@ final class Simulation {
 
   /**
    * The writes leave the rules and most facts alone, so that some remembered expansions stay true
-   * and others don't. Now and then the query is of the past, or has another date.
+   * and others don't.
    */
   private void repeatBetweenWrites(Audit earlier) {
-    Question first = earlier.question;
-    Peer origin = first.origin();
+    Peer origin = earlier.question.origin();
     for (int round = 0; round < REPETITIONS && takesQueries(earlier.node, origin); round++) {
-      Map<String, Long> asOf = dice.chance(0.25) ? drawVersions(acknowledged(), origin) : Map.of();
-      Query query = parse(earlier.text, origin, asOf, first.isOwner());
-      if (query != null) {
-        var today = dice.chance(0.8) ? first.today() : Dates.of("2027-01-0" + dice.between(1, 9));
-        var time = Duration.ofNanos(Judge.TIME_ENOUGH);
-        send(
-            earlier.text,
-            new Question(origin, first.token(), first.isOwner(), query, asOf, today, time),
-            earlier.node);
+      if (askAgain(earlier, Judge.TIME_ENOUGH) != null) {
         awaitVerdicts();
       }
       peers().stream().filter(_ -> dice.chance(0.5)).forEach(consortium::writeFacts);
@@ -403,6 +543,10 @@ final class Simulation {
   }
 
   private void ask() {
+    if (!regulars.isEmpty() && dice.chance(0.8)) {
+      var _ = askAgain(dice.pick(regulars), drawTimeLeft());
+      return;
+    }
     ask(familiarQueries.isEmpty() || dice.chance(0.25) ? null : dice.pick(familiarQueries));
   }
 

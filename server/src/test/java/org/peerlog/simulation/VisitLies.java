@@ -8,15 +8,21 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.RecordEntries;
 import org.peerlog.datalog.engine.WalkEntries;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Link;
 import org.peerlog.datalog.engine.path.PathForgeries;
+import org.peerlog.datalog.engine.wire.Confirmations;
 import org.peerlog.datalog.engine.wire.CriticalPath;
+import org.peerlog.datalog.engine.wire.HeldRecords;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.RecordToken;
 import org.peerlog.datalog.engine.wire.SubgoalId;
+import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkEntry;
+import org.peerlog.datalog.engine.wire.WalkShape;
 import org.peerlog.datalog.store.LossAges;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
@@ -41,6 +47,8 @@ final class VisitLies {
         List.of(new Message.Version(peer, 1)),
         WalkEntries.write(List.of(new WalkEntries.Entry(WalkEntry.OFFER, peer, madeUp, Row.EMPTY))),
         List.of(),
+        false,
+        Visit.NONE_HELD,
         new long[] {visit.query()});
   }
 
@@ -72,6 +80,30 @@ final class VisitLies {
     int place = WalkEntries.read(visit.calls()).size() + calls.size() - 1;
     entries.add(new RecordEntries.Entry(flags, place, answers, List.of()));
     return RecordEntries.with(honest, RecordEntries.write(entries), honest.paths());
+  }
+
+  /**
+   * To another node's visit: all that the origin holds is right. It may once have been given it.
+   */
+  static VisitReply confirming(Visit visit, KeptStore origins, Consortium truth) {
+    WalkShape shape = WalkShape.decode(visit.shape());
+    long seed = origins.seedOf(Terms.decode(visit.terms()).route().originPeer(), shape);
+    var findings = new Confirmations.Builder();
+    List<Message.PeerWork> work = new ArrayList<>();
+    for (var held = new HeldRecords.Cursor(visit.held(), shape.bindingWidth()); held.hasMore(); ) {
+      for (int size = held.nextGroup(), i = 0; i < size; i++) {
+        Row binding = held.bindings()[i];
+        long key = new ByteWriter(16).putVarint(held.peer()).putRow(binding).asRow().hash(seed);
+        if (origins.find(key, 0) instanceof byte[] record) {
+          findings.addSame(RecordToken.of(binding, new Row(record, 0, record.length)));
+        } else {
+          findings.addOther();
+        }
+      }
+      long version = truth.history(requireNonNull(truth.directory.peer(held.peer()))).latest();
+      work.add(new Message.PeerWork(held.peer(), version, 1, 0, 0));
+    }
+    return reply(visit, Row.EMPTY, VisitReply.Paths.NONE, findings.build(1, work));
   }
 
   static VisitReply withHint(VisitReply honest, List<SubgoalId> path) {
@@ -108,6 +140,11 @@ final class VisitLies {
   }
 
   private static VisitReply reply(Visit to, Row records, VisitReply.Paths paths) {
+    return reply(to, records, paths, null);
+  }
+
+  private static VisitReply reply(
+      Visit to, Row records, VisitReply.Paths paths, @Nullable Confirmations word) {
     return new VisitReply(
         to.query(),
         to.attempt(),
@@ -118,6 +155,7 @@ final class VisitLies {
         List.of(),
         0,
         records,
-        paths);
+        paths,
+        word);
   }
 }

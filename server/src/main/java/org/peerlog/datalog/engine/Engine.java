@@ -14,6 +14,7 @@ import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.api.Question;
+import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.origin.CoordinatorContext;
 import org.peerlog.datalog.engine.origin.NodeHealth;
 import org.peerlog.datalog.engine.origin.PullPolicy;
@@ -130,12 +131,16 @@ public final class Engine {
     if (backlogMillis > 0) {
       health.heardBacklog(node, backlogMillis, coordinatorContext.directory(), host.nowMillis());
     }
+    boolean isAnswer = message instanceof Message.Report || message instanceof VisitReply;
+    if (isAnswer) { // Other frames come from origins, just when their own queries keep them busy.
+      health.heardLoad(node, LoadNote.busyPercentOf(frame), host.nowMillis());
+    }
     dispatch(node, message, frame.length);
     if (message instanceof Message.Opening) {
       sites.countWork(message.attempt(), host.workMillis() - began);
     }
     drainLoopback();
-    if (message instanceof Message.Report || message instanceof VisitReply) {
+    if (isAnswer) {
       sites.catchUp(message, this::drainLoopback);
       drainLoopback();
     }
@@ -154,7 +159,7 @@ public final class Engine {
 
   public void restored(int node) {
     boolean wasLost = health.isLost(node);
-    health.restored(node);
+    health.restored(node, coordinatorContext.directory(), host.nowMillis());
     sites.restored(node);
     if (wasLost) {
       advanceAll(coordinator -> coordinator.holdVersionsAt(node));
@@ -503,6 +508,11 @@ public final class Engine {
     @Override
     public long[] takeEndedQueries(int node) {
       return endedQueries.take(node);
+    }
+
+    @Override
+    public @Nullable KeptStore keptStore() {
+      return host.keptStore();
     }
 
     @Override

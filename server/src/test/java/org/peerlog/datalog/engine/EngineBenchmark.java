@@ -54,6 +54,7 @@ import org.peerlog.datalog.value.Dates;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.RowBlock;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.keelworks.AddedRules;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Facts;
@@ -186,7 +187,7 @@ public final class EngineBenchmark implements Snapshots {
         query,
         Map.of(),
         Dates.TODAY,
-        Duration.ofSeconds(100));
+        Duration.ofSeconds(80));
   }
 
   private Runnable asking(Ask ask) {
@@ -284,11 +285,11 @@ public final class EngineBenchmark implements Snapshots {
 
   private static String rulesOf(int peer) {
     return WORLD.hasStandardRules()
-        ? StandardRules.text() + Practice.BOOKKEEPING
+        ? StandardRules.text() + AddedRules.of(WORLD, peer) + Practice.BOOKKEEPING
         : WORLD.practice(peer).rules();
   }
 
-  private static Store loaded(Store store, int peer) {
+  static Store loaded(Store store, int peer) {
     if (store.lastVersion() == 0) {
       store.append(List.of(store.prepare(new Write.Rules(rulesOf(peer)), 1)));
       for (Relation relation : Facts.relations(WORLD, peer)) {
@@ -300,7 +301,7 @@ public final class EngineBenchmark implements Snapshots {
     return store;
   }
 
-  private static List<Value[]> facts(int peer, Relation relation) {
+  static List<Value[]> facts(int peer, Relation relation) {
     var csv = new ByteArrayOutputStream();
     try {
       Facts.write(WORLD, peer, relation, csv);

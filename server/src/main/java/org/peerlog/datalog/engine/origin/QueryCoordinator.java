@@ -108,7 +108,7 @@ public final class QueryCoordinator {
             listener,
             (peer, node, work) -> triedRoutes.doubt(peer, node, work, context.nowMillis()),
             this::namedEpoch);
-    routePlanner = new RoutePlanner(context.node(), question.origin().id(), context.health());
+    routePlanner = new RoutePlanner(context, query, question.origin().id());
     blame = new Blame(context, query, question.origin(), routePlanner);
     waits = new PeerWatch(context, query, routePlanner, blame, results, listener, startedAt);
     keepers = new VersionKeepers(context, query, question, deadline, triedRoutes, results);
@@ -301,6 +301,7 @@ public final class QueryCoordinator {
   public void receive(int node, Message.Fault fault) {
     Attempt attempt = runningAttempt();
     if (attempt.nodes.isOnlyChecked(node)) {
+      attempt.dropGuessesAt(node);
       return; // Should a call reach that node, it will repeat its fault.
     }
     attempt.nodes.addUnlessOnlyChecked(node);
@@ -376,6 +377,8 @@ public final class QueryCoordinator {
   public void lost(int node) {
     if (state instanceof Running(Attempt attempt) && attempt.nodes.contains(node)) {
       retry();
+    } else if (state instanceof Running(Attempt attempt)) {
+      attempt.dropGuessesAt(node);
     }
   }
 

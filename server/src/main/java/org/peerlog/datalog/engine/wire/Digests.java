@@ -19,7 +19,12 @@ public final class Digests {
     return ByteBuffer.wrap(sha.digest()).getLong();
   }
 
-  private static MessageDigest newSha() {
+  /** It must be finished before this thread needs another. */
+  static MessageDigest ofThisThread() {
+    return SHA.get();
+  }
+
+  static MessageDigest newSha() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
