@@ -28,8 +28,17 @@ So the search only has to miss nothing, which `PrefixSearchTest` checks against 
 
 The first search for slips let any character change. Among numbered parts that read four times as many facts at 30 times the size. A change of digits alone is no slip, and is now passed over.
 
-**A trie can't find a suffix.** An import also matches `DOOR` with a stored `doors/DOOR`. Each index therefore remembers which punctuation its keys have had (`LeadMarks`), and is read whole only if it has a slash.
-That is not saved, since a node that was taken back to 0.3.0 would leave it stale. So the first import after a start reads the keys once. A stored index of names with a slash would mend both, at the price of a format.
+**A trie can't find a suffix.** An import also matches `DOOR` with a stored `doors/DOOR`. Each index therefore remembers whether its keys have had a slash (`LeadSlashes`), and is read whole only if so.
+At first that was not saved, since a node that was taken back to 0.3.0 would leave it stale. So the first import after a start read every key.
+
+| option | outcome |
+|---|---|
+| Read the keys in the background after each start | Not built: 13 s of a core, just when a node is short of it |
+| A record of its own, with the version that it speaks of | Not built: one more key in every write |
+| **The ids of the indexes with no slash follow the progress record** | Chosen. 0.3.0 ignores them, and its first write drops them |
+
+At 4.3 million parts, the first `peerlog import --dry-run` after a start took 14.3 and 11.8 s before, and 2.0 and 2.1 s after. A later one takes 1.9 to 2.4 s in both, which is the command's own start.
+A store that 0.3.0 or a rebuild has filled is still read once. So is every import at a peer that has a slash; only a stored index of such names would mend that.
 
 ## Every route, at both sizes
 
@@ -67,6 +76,47 @@ That is 0.72 times, and the goal of 0.8 ms is **missed**. No quiet machine was f
 What is left is flat. Three syncs take a sixth, the rest of RocksDB a fifth, four socket writes with their wake-ups a sixth, HTTP an eighth, and the checks an eighth.
 The next steps would each gain 3 to 5%: reply without waking the judging thread, keep one iterator for a search, and ask for the disk's free space less often. Only fewer syncs and frames would gain much, and each of those carries a promise.
 
+## A write beside audits
+
+In the comparison with Neo4j, 1,000 writes a second take 3.3 of 12 cores alone, and about a third of all CPU beside saturating audits. A profile of that showed costs that writes alone do not have.
+Each share is from one profile, of a write's CPU (W) or of all CPU beside audits (A).
+
+| change | share that it aims at |
+|---|---|
+| The versions that a write keeps for queries go in one record, and not a key and a tombstone for each | 2% of A in writes of their own, and about 1% in the entries' |
+| Their fair shares are worked out without streams or boxing | up to 1% of A |
+| The change feed's filter has a second word, without the keys of loads. Those had passed it, and so each cached record of a small peer walked the slots | 4.1% of A on two nodes. On twelve, 1.4% is left |
+| The file `served` is synced only once writes pause, since the next entry saves that time | 2% of W at 6 writes a second to a peer |
+| A disk with 4 GiB to spare is asked for its free space every 2 s, and not three times for each write | 1.9% of W |
+| A cached bucket is brought up to date from the last 16 versions | the gate's reads fell from 4.2 to 1.9% of W |
+| The gate makes no report for a reply that has none, and asks a program about its columns once | 2% of W |
+| The thread that judges a write takes the copy's turn too, and the reply does not go back through it | two wake-ups; timed below |
+
+The builds took turns on 12 cores of a quiet machine, with 400 peers, 4 million facts and a new seed. That machine's speed drifts by a quarter, so a control ran on 12 other cores each time. It had all the changes but the last.
+CPU leaves out the JIT, which was still at work after 55 s of warm-up. No answer was wrong.
+
+| three turns | before (a1bec9e2) | its control | after | its control |
+|---|---|---|---|---|
+| a write alone, ms | 3.51, 3.28, 3.16 | 3.37, 3.15, 2.87 | 3.06, 3.50, 2.92 | 3.27, 3.63, 3.04 |
+| its context switches | 33.4, 33.5, 32.8 | 32.1, 32.5, 32.5 | 29.4, 27.9, 30.0 | 31.7, 32.3, 32.5 |
+| saturated forms a second, beside the writes | 201, 284, 257 | 203, 320, 299 | 234, 286, 346 | 229, 295, 334 |
+| their µs for a row, with the writes | 14.4, 11.2, 11.7 | 14.0, 9.9, 10.3 | 12.6, 11.1, 9.2 | 13.0, 11.1, 9.7 |
+
+Against the control, a write costs 0.90 times what it did, of which the last change is about half. A row costs 0.89 times. The raw ranges overlap, so only those ratios show a gain.
+**The goal of 0.8 ms is missed by nearly four times.** A node here sees a write every 12 ms, so every step runs from cold caches, and each of its 29 sleeps costs about 50 µs. About 11 of those are in syncs, which sleep three times each on this file system.
+
+**Going back to 0.3.0.** It can't read the new records of kept versions, and would let a retry read a later version. So the saved list of losses always has two more, of every reader and dated at the end of time.
+0.3.0 dates those at its start, and this release leaves them out. A retry that spans such a return can be incomplete, but not wrong.
+
+| rejected | why |
+|---|---|
+| Append those changes to one key, by RocksDB's merge | Written, and dropped before it ran: that operator copies the whole value for each operand |
+| Let a partner's readers wait for the next entry, which saves two of RocksDB's writes | A killed process and the partner's lost disk would then lose a kept version unnoticed. Now that takes a power cut |
+| Sync the store's `note` less than once a second, or only at the primary | It is 1 to 2% of A. But it is what shows a log that has lost its end after a power cut |
+| Acknowledge after one round trip | Either copy may serve alone, so each must know that the other shows the write |
+| Judge a write in the copy's mailbox | A costly check would hold up every other write, and the partner's frames |
+| One log for all of a node's copies | [Built and removed](small-writes.md#why-it-was-removed): a real node has two copies |
+
 ## A sync is judged once
 
 A small write beside a sync made it stale, and it began again while such writes were held.
@@ -90,6 +140,7 @@ An earlier run, at a third of that load, had 48, 43 and 43 ms. The goals of 9 s 
 These figures include a smaller change: a cursor's page now doubles only if a sixteenth of it was used, so that a sparse merge seeks.
 
 A first sync still holds other writes while its parts are saved; [loads](loads.md#other-writers) says why.
+We also thought of giving the parts a version far ahead, so that small writes could take the numbers below it. But a revocation in between would make the load stale after its parts were saved, and versions would jump. Not built.
 
 ## Hash index files
 
@@ -108,5 +159,8 @@ One file for each index would never be rebuilt for another relation's sake, but 
 |---|---|---|
 | dropped from the page cache, four runs each | 29 to 33; 74 to 89 | 6.9 to 8.5; 9 to 10 |
 | in the page cache | 2.6; 2.6 | 3.0; 3.0 |
+
+A whole miss was then measured on two nodes with 19 million facts, with a cache of 1 MiB and subjects never asked before. Its CPU was 6.1 and 5.6 µs with the files in memory, and 7.9 and 8.0 µs while they were dropped from the page cache four times a second.
+That meets the goal of 11 µs, but we did not count how many probes reached the disk. In that load, each of the four copies built one file.
 
 Keying RocksDB by part would have deleted these files, but a lookup there takes 4 µs or more, against 1.2. A stored dossier depends on the day, the rules and `outside`, and deletes nothing. Neither was built.
