@@ -6,6 +6,7 @@ import contextlib
 import json
 import pickle
 import random
+import signal
 import sys
 import tempfile
 import threading
@@ -44,9 +45,7 @@ class Trial:
             if not any(self.write(peer, self.generator.peer(peer)) for _ in range(50)):
                 raise RuntimeError(f"{peer} refuses all that is drawn for it")
         steps = (
-            [self.change] * 6
-            + [self.change_and_undo, self.ask_while_writing]
-            + [partial(self.suffer, fault) for fault in self.options.faults]
+            [self.change] * 6 + [self.change_and_undo] + [partial(self.suffer, fault) for fault in self.options.faults]
         )
         for _ in range(self.options.steps):
             self.ask_some()
@@ -99,14 +98,38 @@ class Trial:
         threads[0].join()
         self.is_writing = False
 
+    def ask_while_one_fails(self) -> None:
+        """One node after another stalls or crashes, in the middle of queries and writes."""
+
+        def fail() -> None:
+            for _ in range(4):
+                time.sleep(self.random.random() / 3)
+                how = signal.SIGKILL if self.random.random() < 0.15 else signal.SIGSTOP
+                self.nodes.stop(self.random.choice(list(self.nodes.cluster.nodes)), how)
+                self.counts[how.name] += 1
+                time.sleep(self.random.choice([0.05, 0.3, 1]))
+                self.nodes.bring_back()
+
+        failing = threading.Thread(target=fail)
+        failing.start()
+        while failing.is_alive():
+            self.ask_while_writing()
+
     def suffer(self, fault: str) -> None:
+        if fault == "racing":
+            return self.ask_while_writing()
+        if fault == "midway":
+            return self.ask_while_one_fails()
+
         def change() -> None:
             for _ in range(3):
                 self.change()
                 self.ask_some()
 
         self.counts[fault] += 1
-        with contextlib.contextmanager(getattr(Faults(self.nodes, self.random, change), fault))():
+        with contextlib.contextmanager(
+            getattr(Faults(self.nodes, random.Random(self.random.random()), change), fault)
+        )():
             self.past = [
                 each for each in self.past if all(version in self.nodes.history[peer] for peer, version in each.items())
             ]
@@ -138,8 +161,27 @@ class Trial:
                 for copy in ["primary"] * 4 + ["replica"]
                 if self.nodes.cluster.peers[asker][copy] not in self.nodes.out | self.nodes.earlier
             ]
-            if copies:
+            if copies and self.options.fresh and not self.is_writing and self.random.random() < 0.25:
+                self.ask_unmodelled(asker, self.random.choice(copies), self.request())
+            elif copies:
                 self.ask(asker, self.random.choice(copies), self.request())
+
+    def ask_unmodelled(self, asker: str, copy: str, request: Json) -> None:
+        """The other walks are only held to their fresh answers."""
+        part = f"P{self.random.randrange(3)}"
+        others = [
+            {"query": "?- source($part, Part, Maker), status@Maker(Part, Status).", "parameters": {"part": part}},
+            {"query": "?- source($part, Part, Maker), not certified@Maker(Part).", "parameters": {"part": part}},
+            {"form": "expiring", "parameters": {"part": part, "days": 40}},
+            {"form": "portfolio-expiring", "parameters": {"days": 2}},
+            {"form": "quantities", "parameters": {"part": part}},
+            {"form": "where-used", "parameters": {"part": "P9", "maker": self.nodes.names[1]}},
+        ]
+        request = {name: value for name, value in request.items() if name != "form"} | self.random.choice(others)
+        answer = self.nodes.ask(asker, copy, request)
+        self.counts.update({"others": 1, "confirmed of others": answer["stats"]["confirmed"]})
+        if faults := judge.differences(answer, self.nodes.ask(asker, copy, request | {"fresh": True})):
+            self.report(asker, request, faults, answer)
 
     def ask(self, asker: str, copy: str, request: Json) -> None:
         acknowledged = {peer: self.nodes.version(peer) for peer in self.nodes.cluster.peers}
@@ -179,41 +221,42 @@ class Trial:
             }
         )
         if faults:
-            self.counts["WRONG"] += 1
+            self.report(asker, request, faults, (members, asker, request, answer, model.unread))
+
+    def report(self, asker: str, request: Json, faults: list[str], evidence: object) -> None:
+        self.counts["WRONG"] += 1
+        if self.counts["WRONG"] < 40:
             saved = Path(self.options.keep) / f"{self.seed}-{self.counts['WRONG']}.pickle"
-            if self.counts["WRONG"] < 40:
-                saved.write_bytes(pickle.dumps((members, asker, request, answer, model.unread)))
-                print(
-                    f"WRONG {saved.name}: {asker} {copy} {json.dumps(request)[:170]} out={self.nodes.out}",
-                    *faults[:5],
-                    sep="\n    ",
-                    flush=True,
-                )
+            saved.write_bytes(pickle.dumps(evidence))
+            print(f"WRONG {saved.name}: {asker} {json.dumps(request)[:170]}", *faults[:5], sep="\n    ", flush=True)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=60, help="no seed is begun after this long")
+    parser.add_argument("--seeds", type=int, default=1_000_000, help="at most")
     parser.add_argument("--steps", type=int, default=10, help="for each seed")
     parser.add_argument("--size", type=int, default=12, help="part numbers of each member")
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--earlier", nargs="*", default=[], help="the nodes that run the last release")
     parser.add_argument("--faults", nargs="*", default=[])
     parser.add_argument("--set", nargs="*", default=[], help="lines for node.conf")
+    parser.add_argument("--twins", help="as for `cluster init`")
     parser.add_argument("--fresh", action="store_true")
     parser.add_argument("--verbose", action="store_true")
     parser.add_argument("--keep", default=tempfile.gettempdir(), help="the folder for wrong answers")
     options = parser.parse_args()
     counts: Counter[str] = Counter()
+    threading.excepthook = lambda failure: counts.update({"WRONG": 1, repr(failure.exc_value): 1})
     with tempfile.TemporaryDirectory(prefix="peerlog-forms-") as folder:
         names = [f"m{number}" for number in range(7)]
-        nodes = Nodes(Path(folder), names, options.nodes, set(options.earlier), options.set)
+        nodes = Nodes(Path(folder), names, options.nodes, set(options.earlier), options.set, options.twins)
         old = {name for name in names[1:] if nodes.hosts(name) & nodes.earlier} or {names[-1]}
         try:
             nodes.bring_back()
             seed, end = options.seed, time.monotonic() + options.seconds
-            while time.monotonic() < end:
+            while time.monotonic() < end and seed < options.seed + options.seeds:
                 Trial(nodes, seed, old if options.earlier or options.seed % 2 else set(), options, counts).run()
                 seed += 1
         finally:
