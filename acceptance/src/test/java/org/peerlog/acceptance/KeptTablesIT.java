@@ -40,6 +40,10 @@ class KeptTablesIT {
       assertThat(kept.rows()).hasSize(3).containsExactlyInAnyOrderElementsOf(fresh.rows());
       assertThat(kept.requireComplete().findings()).isZero();
 
+      Query outlook = Query.ofForm("portfolio-expiring").with("days", 30);
+      var _ = ask(cluster, outlook);
+      assertThat(confirmed(ask(cluster, outlook))).isEqualTo(confirmed(kept));
+
       LocalNode origin = cluster.primaryOf("p0");
       origin.stop();
       cluster.up();
@@ -47,6 +51,9 @@ class KeptTablesIT {
       Answer changed = ask(cluster, AUDIT);
       assertThat(changed.requireComplete().findings()).isPositive();
       assertThat(confirmed(changed)).isEqualTo(confirmed(kept) - 1);
+      assertThat(confirmed(ask(cluster, outlook)))
+          .as("the audit has fetched the change for both")
+          .isEqualTo(confirmed(kept));
 
       // Only p1's record names the part that p2 makes.
       assertThat(keptBytes(origin)).contains("part-2");

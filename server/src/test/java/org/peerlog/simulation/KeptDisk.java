@@ -2,6 +2,7 @@ package org.peerlog.simulation;
 
 import java.util.Map;
 import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.Likeness;
 import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.simulation.workload.Dice;
 
@@ -16,10 +17,11 @@ final class KeptDisk {
   KeptDisk(Scheduler scheduler, Dice dice) {
     this.dice = dice;
     long bytes = dice.chance(0.15) ? dice.magnitude(200, 20_000) : 1 << 20;
-    // With these aliases, each of those shapes finds the others' records, which are all wrong.
-    Map<String, String> aliases =
-        dice.chance(0.2) ? Map.of("bom", "status", "flagged", "status") : Map.of();
-    settings = new KeptStore.Settings(bytes, 1 << 17, dice.bits(), aliases);
+    // With these, a shape finds others' records, which are nearly all wrong.
+    var like = new Likeness(dice.pick("status", "flagged"), dice.pick(Likeness.NO_COLUMN, 0));
+    Map<String, Likeness> likenesses =
+        dice.chance(0.2) ? Map.of("bom", like, "status", like) : Map.of();
+    settings = new KeptStore.Settings(bytes, 1 << 17, dice.bits(), likenesses);
     files.onWake =
         () -> {
           if (!isAwake) {

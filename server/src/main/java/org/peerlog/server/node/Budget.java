@@ -81,7 +81,7 @@ final class Budget {
         bytes(Settings.KEPT_DISK, Math.min(heapBytes, MOST_KEPT_BYTES)),
         heapBytes / 16,
         seed,
-        SupplyLoops.RECORD_ALIASES);
+        SupplyLoops.LIKE_DOSSIERS);
   }
 
   Workers.Settings workers(Hints hints, KeptStore kept) {

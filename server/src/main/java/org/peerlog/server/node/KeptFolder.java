@@ -86,14 +86,14 @@ final class KeptFolder implements KeptFiles, AutoCloseable {
   }
 
   @Override
-  public boolean write(String name, int offset, byte[] bytes) {
+  public boolean write(String name, int offset, byte[] bytes, int length) {
     try {
       Files.createDirectories(folder);
-      if (folder.toFile().getUsableSpace() < SpillFiles.FREE_BYTES_KEPT + bytes.length) {
+      if (folder.toFile().getUsableSpace() < SpillFiles.FREE_BYTES_KEPT + length) {
         return false;
       }
       try (var file = FileChannel.open(folder.resolve(name), CREATE, WRITE)) {
-        SpillFiles.transfer(file::write, ByteBuffer.wrap(bytes), offset);
+        SpillFiles.transfer(file::write, ByteBuffer.wrap(bytes, 0, length), offset);
       }
       return true;
     } catch (IOException e) {

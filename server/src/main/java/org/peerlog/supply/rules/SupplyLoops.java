@@ -2,6 +2,7 @@ package org.peerlog.supply.rules;
 
 import java.util.Map;
 import org.peerlog.datalog.engine.api.ProbeStarts;
+import org.peerlog.datalog.engine.kept.Likeness;
 import org.peerlog.datalog.plan.Adornment;
 import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.Goal;
@@ -17,9 +18,14 @@ public final class SupplyLoops {
           new Goal("source", new Adornment(new byte[] {Adornment.BOUND, 0, 1}), Evidence.NONE),
           "bom");
 
-  /** A usual peer answers for the one with the other, so the night's kept records serve the day. */
-  public static final Map<String, String> RECORD_ALIASES =
-      Map.of(DossierRules.RECALL, DossierRules.DOSSIER);
+  /** Of an outlook's answer, after its kind, its evidence and its lines. */
+  private static final int STANDARDS_COLUMN = 3;
+
+  /** So the night's kept records serve the day's audits, and the monitor's look ahead. */
+  public static final Map<String, Likeness> LIKE_DOSSIERS =
+      Map.of(
+          DossierRules.RECALL, new Likeness(DossierRules.DOSSIER, Likeness.NO_COLUMN),
+          DossierRules.OUTLOOK, new Likeness(DossierRules.DOSSIER, STANDARDS_COLUMN));
 
   private SupplyLoops() {}
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.Likeness;
 import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.engine.wire.Confirmations;
 import org.peerlog.datalog.engine.wire.Message;
@@ -29,7 +30,7 @@ class KeptWalkTest {
       source(P, C, S) :- bom(P, C, S).
       source(P, X, M) :- bom(P, C, S), source@S(C, X, M).
       """;
-  private static final String OPEN = RULES + ".export source, status.";
+  private static final String OPEN = RULES + "graded(P, \"A\") :- status(P, _). .export source, status, graded.";
   private static final String AUDIT = "?- source(top, P, M), status@M(P, S).";
   private static final List<String> ROWS =
       List.of("wing b good", "rib c good", "spar d dubious", "skin e good");
@@ -37,7 +38,7 @@ class KeptWalkTest {
 
   private final MemoryFiles files = new MemoryFiles();
   private final KeptStore store =
-      new KeptStore(new KeptStore.Settings(1 << 20, 1 << 20, 1, Map.of()), files);
+      new KeptStore(new KeptStore.Settings(1 << 20, 1 << 20, 1, Map.of("graded", new Likeness("status", 0))), files);
   private final List<Visit> visits = new ArrayList<>();
   private final Peers peers =
       new Peers(
@@ -82,6 +83,19 @@ class KeptWalkTest {
     assertThat(confirming)
         .isPositive()
         .isLessThan(peers.asAuditor(AUDIT).verdict().stats().bytes());
+  }
+
+  @Test
+  void aShapeThatDiffersByOneColumnIsMadeFromTheOthersRecords() {
+    String graded = "?- source(top, P, M), graded@M(P, G).";
+    assertThat(peers.asAuditor(graded).verdict().stats().confirmed()).isZero();
+    assertThat(onDisk().split("skin", -1)).as("in the one record that calls it").hasSize(2);
+
+    Peers.Answer answer = peers.asAuditor(graded);
+
+    assertThat(answer.rows()).containsExactlyInAnyOrder("wing b A", "rib c A", "spar d A", "skin e A");
+    assertThat(answer.verdict().stats().confirmed()).isEqualTo(4);
+    assertThat(peers.asAuditor(AUDIT).verdict().stats().confirmed()).isEqualTo(4);
   }
 
   @Test
@@ -179,10 +193,13 @@ class KeptWalkTest {
     assertThat(peers.asAuditor(AUDIT).verdict().stats().confirmed()).isEqualTo(4);
   }
 
-  @Test
-  void aConfirmationWithoutItsPeersVersionIsNotBelieved() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConfirmationAtNoVersionOrAtASecondOneIsNotBelieved(boolean hasVersion) {
+    List<Message.PeerWork> work =
+        hasVersion ? List.of(new Message.PeerWork(D, 99, 0, 0, 0)) : List.of();
     editConfirmationsOfD(
-        it -> new Confirmations(it.credit(), it.examined(), it.same(), it.digest(), List.of()));
+        it -> new Confirmations(it.credit(), it.examined(), it.same(), it.digest(), work));
 
     Peers.Answer answer = peers.asAuditor(AUDIT);
 

@@ -13,7 +13,7 @@ public interface KeptFiles {
   boolean read(String name, int offset, byte[] into, int length);
 
   /** Returns false if the disk has failed, or has no room to spare. It need not sync. */
-  boolean write(String name, int offset, byte[] bytes);
+  boolean write(String name, int offset, byte[] bytes, int length);
 
   void delete(String name);
 

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.kept;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
@@ -23,6 +24,9 @@ final class KeptIndex {
 
   private final Shard[] shards = new Shard[SHARDS];
   private final IntPredicate isLive;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the loads are not optimized away.
+  private long prefetched;
 
   /**
    * @param isLive of a segment's number. The places in others are dropped when room is needed.
@@ -50,6 +54,19 @@ final class KeptIndex {
     return shardOf(key).get(key);
   }
 
+  /** It takes no lock, since what it reads is not used. */
+  void prefetch(long[] keys) {
+    long loaded = 0;
+    for (long key : keys) {
+      loaded += shardOf(key).peek(key);
+    }
+    prefetched = loaded;
+  }
+
+  private static long tagOf(long keyOrSlot) {
+    return keyOrSlot >>> PLACE_BITS;
+  }
+
   /** With {@link #NOWHERE}, it forgets the key. */
   void put(long key, long place) {
     shardOf(key).put(key, place);
@@ -59,34 +76,63 @@ final class KeptIndex {
     return shards[(int) key & (SHARDS - 1)];
   }
 
-  /** Open addressing. A slot has a key's high bits and then a place, or is 0. */
+  /**
+   * Open addressing, in the order of the keys, so that a miss ends as soon as a hit. A slot has a
+   * key's high bits and then a place, or is 0. The last one is always 0.
+   */
   private final class Shard {
-    private long[] slots = new long[LEAST_SLOTS];
+    private long[] slots = new long[LEAST_SLOTS + 1];
+
+    /** How many slots a search may begin at. */
+    private int homes = LEAST_SLOTS;
+
     private int used;
 
+    long peek(long key) {
+      long[] now = slots;
+      return now[Math.min(homeOf(key), now.length - 1)];
+    }
+
     synchronized long get(long key) {
-      return slots[slotOf(key)] & PLACE_MASK;
+      long slot = slots[slotOf(key)];
+      return tagOf(slot) == tagOf(key) ? slot & PLACE_MASK : NOWHERE;
     }
 
     synchronized void put(long key, long place) {
       int at = slotOf(key);
       long slot = (key & ~PLACE_MASK) | place;
-      if (slots[at] != 0) {
-        slots[at] = slot;
+      if (slots[at] != 0 && tagOf(slots[at]) == tagOf(key)) {
+        slots[at] = slot | (place == NOWHERE ? 1 : 0); // Still in no segment, and never 0.
       } else if (place != NOWHERE) {
-        slots[at] = slot;
-        if (++used > slots.length / 8 * 7 - 1) {
+        insert(at, slot);
+        if (++used > homes / 8 * 7) {
           rebuild();
         }
       }
     }
 
+    private int homeOf(long key) {
+      return (int) ((tagOf(key) * homes) >>> (Long.SIZE - PLACE_BITS));
+    }
+
     private int slotOf(long key) {
-      int at = (int) (((key >>> PLACE_BITS) * slots.length) >>> (Long.SIZE - PLACE_BITS));
-      while (slots[at] != 0 && ((slots[at] ^ key) & ~PLACE_MASK) != 0) {
-        at = at + 1 == slots.length ? 0 : at + 1;
+      int at = homeOf(key);
+      while (slots[at] != 0 && tagOf(slots[at]) < tagOf(key)) {
+        at++;
       }
       return at;
+    }
+
+    private void insert(int at, long slot) {
+      int free = at;
+      while (slots[free] != 0) {
+        free++;
+      }
+      if (free == slots.length - 1) {
+        slots = Arrays.copyOf(slots, slots.length + LEAST_SLOTS);
+      }
+      System.arraycopy(slots, at, slots, at + 1, free - at);
+      slots[at] = slot;
     }
 
     private void rebuild() {
@@ -97,9 +143,10 @@ final class KeptIndex {
           old[used++] = slot;
         }
       }
-      slots = new long[LEAST_SLOTS + used / 4 * 7];
+      homes = LEAST_SLOTS + used / 4 * 7;
+      slots = new long[homes + 1];
       for (int i = 0; i < used; i++) {
-        slots[slotOf(old[i])] = old[i];
+        insert(slotOf(old[i]), old[i]);
       }
     }
   }

@@ -75,10 +75,10 @@ public final class KeptStore {
 
   /**
    * @param seed the same after a restart, and unknown to other members
-   * @param aliases by a relation, another whose records are nearly always the same bytes
+   * @param likenesses by the relation of a walk's second call
    */
   public record Settings(
-      long diskBytes, long memoryBytes, long seed, Map<String, String> aliases) {}
+      long diskBytes, long memoryBytes, long seed, Map<String, Likeness> likenesses) {}
 
   /** It finds the records of earlier runs once {@link #maintain} has read their files. */
   public KeptStore(Settings settings, KeptFiles files) {
@@ -100,10 +100,10 @@ public final class KeptStore {
     unread.addAll(names);
   }
 
-  /** For {@link Row#hash} of a subgoal, which gives its key in that peer's walks of that shape. */
+  /** For {@link Row#hash} of a subgoal, which gives its key in that peer's walks of that shape, or of one like it. */
   public long seedOf(int asker, WalkShape shape) {
     Continuation call = shape.continuation();
-    String relation = settings.aliases.getOrDefault(call.goal().relation(), call.goal().relation());
+    String relation = likenessOf(shape) instanceof Likeness like ? like.relation() : call.goal().relation();
     var second = new Goal(relation, call.goal().adornment(), call.goal().evidence());
     var out = new ByteWriter(64).putLong(settings.seed).putVarint(asker);
     shape.goal().writeTo(out);
@@ -112,9 +112,18 @@ public final class KeptStore {
     return Digests.of(out);
   }
 
+  public @Nullable Likeness likenessOf(WalkShape shape) {
+    return settings.likenesses.get(shape.continuation().goal().relation());
+  }
+
   /** False if {@link #find} would surely give nothing. It does not read the disk. */
   public boolean mayHave(long key) {
     return byNumber.get(KeptIndex.segmentOf(index.get(key))) != null;
+  }
+
+  /** Starts the loads that finding those keys will need, so that they overlap. */
+  public void prefetch(long[] keys) {
+    index.prefetch(keys);
   }
 
   /** A copy of that record, or of damaged bytes, after so many that are left for the caller. */
@@ -206,8 +215,9 @@ public final class KeptStore {
     }
     if (!unwritten.isEmpty()) {
       Segment next = unwritten.getFirst();
-      byte[] tail = next.tail.toArray();
-      return () -> noteWritten(next, tail.length, files.write(next.file, next.written, tail));
+      byte[] tail = next.tail.array(); // It is only added to.
+      int length = next.tail.size();
+      return () -> noteWritten(next, length, files.write(next.file, next.written, tail, length));
     }
     return null;
   }
@@ -379,7 +389,7 @@ public final class KeptStore {
           out.putRaw(bytes, entry.offset, entry.end() - entry.offset);
         }
       }
-      end = files.write(segment.file, 0, out.toArray()) ? end : 0;
+      end = files.write(segment.file, 0, out.array(), out.size()) ? end : 0;
     }
     if (end < segment.written) {
       evict(segment);

@@ -287,10 +287,10 @@ final class AttemptWalk
       List<Visit.Check> checks,
       CriticalPath path,
       boolean isLong) {
-    KeptWalk.HeldVisit held = kept == null ? null : kept.hold(node, id, calls);
+    byte[] entries = calls.takeEntries();
+    KeptWalk.HeldVisit held = kept == null ? null : kept.hold(node, id, calls, entries);
     boolean hasChecks = !checks.isEmpty() || held != null;
     of.nodes.sentVisit(node, !calls.isEmpty(), hasChecks, context.nowMillis());
-    byte[] entries = calls.takeEntries();
     host.send(
         node,
         new Visit(

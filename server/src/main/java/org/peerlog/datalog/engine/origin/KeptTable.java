@@ -1,11 +1,17 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.Likeness;
 import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.engine.wire.WalkShape;
+import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 
 /**
@@ -13,6 +19,9 @@ import org.peerlog.datalog.value.Row;
  *
  * <p>Invariant: it keeps only what a giver has said may be kept, and erases a giver's records once
  * that is seen to have changed.
+ *
+ * <p>If its shape differs from another by one column, it makes its records from the other's, and
+ * keeps only each giver's value for the column, and the records that can't be made so.
  */
 final class KeptTable {
   /** A walk with fewer records is no night, however much time it has. */
@@ -26,11 +35,27 @@ final class KeptTable {
   /** The peers that no longer give a record which was kept. */
   private final IntSet withheld = new IntOpenHashSet(0);
 
+  /** Null unless its shape differs from another by one column. */
+  private final @Nullable Likeness likeness;
+
+  /** A key with these bits flipped is that of a record of this very shape. */
+  private final long ownBits;
+
+  /** By giver, its value for that column, or an empty row if none is known. */
+  private final Int2ObjectMap<Row> values = new Int2ObjectOpenHashMap<>(0);
+
+  private final ByteWriter made = new ByteWriter(0);
+
   KeptTable(KeptStore store, int asker, WalkShape shape, boolean hasMinutes) {
     this.store = store;
     this.asker = asker;
     this.hasMinutes = hasMinutes;
     seed = store.seedOf(asker, shape);
+    likeness =
+        store.likenessOf(shape) instanceof Likeness like && like.column() != Likeness.NO_COLUMN
+            ? like
+            : null;
+    ownBits = likeness == null ? 0 : new ByteWriter(0).putBytes(shape.encode()).asRow().hash(seed);
   }
 
   /**
@@ -40,12 +65,25 @@ final class KeptTable {
     return subgoal.hash(seed);
   }
 
+  /** Of each of so many calls, a run of {@link WalkEntry}s. They are about to be looked up. */
+  long[] keysOf(WalkEntry calls, int count) {
+    long[] keys = new long[count];
+    for (int i = 0; calls.next(); i++) {
+      keys[i] = keyOf(calls.subgoal());
+    }
+    store.prefetch(keys);
+    return keys;
+  }
+
   boolean mayHave(long key) {
-    return store.mayHave(key);
+    return store.mayHave(key) || (likeness != null && store.mayHave(key ^ ownBits));
   }
 
   @Nullable KeptRecord find(long key, int peer, Row binding) {
-    byte[] bytes = store.find(key, binding.length());
+    byte[] bytes = store.find(key ^ ownBits, binding.length());
+    if (bytes == null && make(key, binding, valueOf(peer))) {
+      bytes = made.toArray();
+    }
     return bytes == null ? null : new KeptRecord(key, peer, binding, bytes);
   }
 
@@ -57,9 +95,9 @@ final class KeptTable {
   void given(int peer, Row subgoal, RecordEntry entry, int walkSize) {
     long key = keyOf(subgoal);
     if (entry.has(RecordEntry.MAY_KEEP)) {
-      store.keep(asker, hasMinutes && walkSize > NIGHT_RECORDS, key, peer, entry.record());
-    } else if (!entry.has(RecordEntry.FAILED) && store.mayHave(key)) {
-      store.forget(key);
+      keep(key, peer, entry.record(), hasMinutes && walkSize > NIGHT_RECORDS);
+    } else if (!entry.has(RecordEntry.FAILED) && mayHave(key)) {
+      store.forget(key ^ ownBits);
       withheld.add(peer);
       if (entry.has(RecordEntry.REFUSED) || entry.flags() == WalkSubgoals.BOTH) {
         denied(peer);
@@ -76,5 +114,45 @@ final class KeptTable {
 
   void forget(KeptRecord record) {
     store.forget(record.key);
+    store.forget(record.key ^ ownBits);
+  }
+
+  private void keep(long key, int peer, Row record, boolean isNight) {
+    if (likeness != null
+        && likeness.valueIn(record) instanceof Row value
+        && make(key, Row.EMPTY, value)
+        && made.asRow().equals(record)) {
+      store.forget(key ^ ownBits);
+      if (!value.equals(valueOf(peer))) {
+        values.put(peer, value.copy());
+        store.keep(asker, isNight, keyOfValue(peer), peer, value);
+      }
+    } else {
+      store.keep(asker, isNight, key ^ ownBits, peer, record);
+    }
+  }
+
+  /** Writes the binding, and then the other shape's record with that value. */
+  private boolean make(long key, Row binding, Row value) {
+    made.clear();
+    return likeness != null
+        && value.length() > 0
+        && store.find(key, 0) instanceof byte[] other
+        && likeness.writeWith(new Row(other, 0, other.length), value, made.putRaw(binding));
+  }
+
+  private Row valueOf(int peer) {
+    return likeness == null
+        ? Row.EMPTY
+        : values.computeIfAbsent(
+            peer,
+            _ ->
+                store.find(keyOfValue(peer), 0) instanceof byte[] value
+                    ? new Row(value, 0, value.length)
+                    : Row.EMPTY);
+  }
+
+  private long keyOfValue(int peer) {
+    return HashCommon.murmurHash3(ownBits + peer);
   }
 }

@@ -16,6 +16,7 @@ import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
 import org.peerlog.datalog.engine.wire.HeldRecords;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.MalformedException;
@@ -145,8 +146,12 @@ final class KeptWalk implements Guesses.Host {
     return guesses.hasUnsent(node);
   }
 
-  /** Null if that visit has nothing to confirm, and is to make all its calls. */
-  @Nullable HeldVisit hold(int node, int id, SentCalls due) {
+  /**
+   * Null if that visit has nothing to confirm, and is to make all its calls.
+   *
+   * @param calls the entries of those that are due
+   */
+  @Nullable HeldVisit hold(int node, int id, SentCalls due, byte[] calls) {
     boolean mayHold = guesses.hasUnsent(node);
     for (int place = 0; place < due.size() && !mayHold; place++) {
       mayHold = !subgoals.mustBeCalled(due.number(place));
@@ -155,15 +160,18 @@ final class KeptWalk implements Guesses.Host {
       return null;
     }
     var visit = new HeldVisit(node, new SentCalls(subgoals, due.size()));
-    for (int place = 0; place < due.size(); place++) {
+    int width = walk.start.shape().bindingWidth();
+    long[] keys = table.keysOf(new WalkEntry(calls, calls.length, width), due.size());
+    var call = new WalkEntry(calls, calls.length, width);
+    for (int place = 0; call.next(); place++) {
       int number = due.number(place);
       if (due.parts(place) == WalkSubgoals.BOTH
           && !visit.held.isFull()
-          && keptRecordOf(number) instanceof KeptRecord record) {
+          && keptRecordOf(number, keys[place], call) instanceof KeptRecord record) {
         record.number = number;
         add(record, visit, id);
       } else {
-        visit.calls.add(number, due.parts(place));
+        visit.calls.add(number, due.parts(place), call.subgoal());
       }
     }
     while (!visit.held.isFull() && guesses.hasUnsent(node)) {
@@ -283,15 +291,14 @@ final class KeptWalk implements Guesses.Host {
     return memory.allowsWhole(MEMORY_SHARE * memoryBytes());
   }
 
-  private @Nullable KeptRecord keptRecordOf(int number) {
+  private @Nullable KeptRecord keptRecordOf(int number, long key, WalkEntry call) {
     if (subgoals.mustBeCalled(number)) {
       return null;
     }
     if (guesses.takeDue(number) instanceof KeptRecord guess) {
       return guess;
     }
-    long key = table.keyOf(subgoals.subgoal(number));
-    return hasRoom() ? table.find(key, subgoals.peerOf(number), subgoals.binding(number)) : null;
+    return hasRoom() ? table.find(key, call.peer(), call.binding()) : null;
   }
 
   private void add(KeptRecord record, HeldVisit visit, int id) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Row;
 
 /** The calls of one frame. A visit's are kept until its reply, which names them by their places. */
 final class SentCalls {
@@ -25,11 +26,15 @@ final class SentCalls {
   }
 
   void add(int number, int askedParts) {
+    add(number, askedParts, subgoals.subgoal(number));
+  }
+
+  void add(int number, int askedParts, Row subgoal) {
     if (isEmpty()) {
       entries.reserve(USUAL_CALL_BYTES * mostCalls);
     }
     addUnsent(number, askedParts);
-    entries.putByte(askedParts).putRaw(subgoals.subgoal(number));
+    entries.putByte(askedParts).putRaw(subgoal);
   }
 
   /** For a call that needs no entry, since a kept record stands for it. */

@@ -52,11 +52,11 @@ public final class MemoryFiles implements KeptFiles {
   }
 
   @Override
-  public boolean write(String name, int offset, byte[] bytes) {
+  public boolean write(String name, int offset, byte[] bytes, int length) {
     if (!isFull) {
       byte[] old = bytesOf(name);
-      files.put(name, Arrays.copyOf(old, Math.max(old.length, offset + bytes.length)));
-      System.arraycopy(bytes, 0, files.get(name), offset, bytes.length);
+      files.put(name, Arrays.copyOf(old, Math.max(old.length, offset + length)));
+      System.arraycopy(bytes, 0, files.get(name), offset, length);
     }
     return !isFull;
   }
