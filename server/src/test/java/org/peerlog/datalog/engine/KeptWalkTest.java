@@ -30,7 +30,8 @@ class KeptWalkTest {
       source(P, C, S) :- bom(P, C, S).
       source(P, X, M) :- bom(P, C, S), source@S(C, X, M).
       """;
-  private static final String OPEN = RULES + "graded(P, \"A\") :- status(P, _). .export source, status, graded.";
+  private static final String OPEN =
+      RULES + "graded(P, \"A\") :- status(P, _). .export source, status, graded.";
   private static final String AUDIT = "?- source(top, P, M), status@M(P, S).";
   private static final List<String> ROWS =
       List.of("wing b good", "rib c good", "spar d dubious", "skin e good");
@@ -38,7 +39,9 @@ class KeptWalkTest {
 
   private final MemoryFiles files = new MemoryFiles();
   private final KeptStore store =
-      new KeptStore(new KeptStore.Settings(1 << 20, 1 << 20, 1, Map.of("graded", new Likeness("status", 0))), files);
+      new KeptStore(
+          new KeptStore.Settings(1 << 20, 1 << 20, 1, Map.of("graded", new Likeness("status", 0))),
+          files);
   private final List<Visit> visits = new ArrayList<>();
   private final Peers peers =
       new Peers(
@@ -93,7 +96,8 @@ class KeptWalkTest {
 
     Peers.Answer answer = peers.asAuditor(graded);
 
-    assertThat(answer.rows()).containsExactlyInAnyOrder("wing b A", "rib c A", "spar d A", "skin e A");
+    assertThat(answer.rows())
+        .containsExactlyInAnyOrder("wing b A", "rib c A", "spar d A", "skin e A");
     assertThat(answer.verdict().stats().confirmed()).isEqualTo(4);
     assertThat(peers.asAuditor(AUDIT).verdict().stats().confirmed()).isEqualTo(4);
   }

@@ -100,10 +100,14 @@ public final class KeptStore {
     unread.addAll(names);
   }
 
-  /** For {@link Row#hash} of a subgoal, which gives its key in that peer's walks of that shape, or of one like it. */
+  /**
+   * For {@link Row#hash} of a subgoal, which gives its key in that peer's walks of that shape, or
+   * of one like it.
+   */
   public long seedOf(int asker, WalkShape shape) {
     Continuation call = shape.continuation();
-    String relation = likenessOf(shape) instanceof Likeness like ? like.relation() : call.goal().relation();
+    String relation =
+        likenessOf(shape) instanceof Likeness like ? like.relation() : call.goal().relation();
     var second = new Goal(relation, call.goal().adornment(), call.goal().evidence());
     var out = new ByteWriter(64).putLong(settings.seed).putVarint(asker);
     shape.goal().writeTo(out);
