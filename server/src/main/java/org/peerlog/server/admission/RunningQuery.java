@@ -32,6 +32,7 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   private static final int FEW_NODES = 4;
 
   private static final long LAST_CHANCE_MILLIS = 750;
+  private static final long WARNED_MILLIS = 850;
   private static final long TOO_LATE_MILLIS = 950;
 
   final long id;
@@ -52,6 +53,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   volatile boolean hasMetAFullNode;
 
+  /** Whether some node has said that others keep it waiting for too long. */
+  volatile boolean wasStarved;
+
   /** Its refusal is on its way, and no verdict may overtake it. */
   volatile boolean isWithdrawn;
 
@@ -68,7 +72,6 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   private final Admissions.Host host;
   private volatile Queries.@Nullable Client client;
   private volatile Load load = Load.NONE;
-  private volatile boolean wasStarved;
   private volatile int nodesReached;
   private volatile boolean isLong;
 
@@ -115,6 +118,17 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
     return !hasMetAFullNode
         && 5 * load.queuedMillis() < now - startedAt
         && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
+  }
+
+  /**
+   * Whether it has had work, or come far, with no sign of a queue. Silence shows neither, until a
+   * node with a surge would have warned it.
+   */
+  boolean movesFreely(boolean areHubsIdle, long now) {
+    return load.queuedMillis() < Math.max(LONG_MILLIS, load.workedMillis())
+        && (load.workedMillis() > 0
+            || nodesReached >= FEW_NODES
+            || (areHubsIdle && now - askedAt >= WARNED_MILLIS));
   }
 
   /** Whether it has gone far with no long work, as round a loop, and so only holds its place. */

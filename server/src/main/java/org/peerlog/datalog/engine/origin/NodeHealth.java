@@ -24,13 +24,19 @@ public final class NodeHealth {
   private final Int2LongMap suspectedAt = new Int2LongLinkedOpenHashMap();
   private final Int2LongMap shunnedUntil = new Int2LongLinkedOpenHashMap();
 
+  private final TwinLoads twins = new TwinLoads();
   private final BackloggedNodes backlogged = new BackloggedNodes();
-  private int nodes;
 
-  /** What a frame has said of its sender. */
+  /** What a reply or a report has said of its sender. */
+  public void heardLoad(int node, int busyPercent, long now) {
+    twins.heard(node, busyPercent, now);
+  }
+
+  /** What any frame has said of its sender. */
   public void heardBacklog(int node, int millis, Directory directory, long now) {
-    nodes = directory.nodes().size();
-    backlogged.heard(node, millis, directory, now);
+    if (!twins.isTwin(node, directory)) {
+      backlogged.heard(node, millis, directory, now);
+    }
   }
 
   public void lost(int node) {
@@ -38,8 +44,10 @@ public final class NodeHealth {
     suspectedAt.remove(node);
   }
 
-  public void restored(int node) {
-    lost.remove(node);
+  public void restored(int node, Directory directory, long now) {
+    if (lost.remove(node)) {
+      twins.cameBack(node, directory, now);
+    }
   }
 
   public void suspected(int node, long now) {
@@ -91,10 +99,14 @@ public final class NodeHealth {
     shunnedUntil.put(node, now + SHUN_MILLIS);
   }
 
-  IntSet shunned(long now) {
+  /** Those that have given trouble of late, and the busy ones that this query is to go round. */
+  IntSet shunned(long query, boolean isOverload, Directory directory, long now) {
     shunnedUntil.values().removeIf(until -> until <= now);
     IntSet shunned = new IntOpenHashSet(shunnedUntil.keySet());
-    backlogged.addAvoided(shunned, nodes, now);
+    backlogged.addAvoided(shunned, directory.nodes().size(), now);
+    shunned.addAll(
+        twins.avoided(
+            query, isOverload, directory, node -> shunned.contains(node) || isSilent(node), now));
     return shunned;
   }
 }
