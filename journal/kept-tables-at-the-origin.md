@@ -63,7 +63,7 @@ Between nights, 15,000 certificates were added or removed, which is 0.1% of the 
 | between two looks ahead | 44 | 14.8 | **50** | 71 |
 
 So the bytes fall to a thirteenth, but **the origin saves no CPU, and misses its 10 s.** To find, hash and name a record takes 0.6 µs, which is more than to receive it. The rest is the walk and the judging, as before.
-The last line is the monitor's pattern. There the suppliers' tables of digests had too little room for two shapes.
+The last line is the monitor's pattern. We suspect that the suppliers' tables of digests had too little room for two shapes, and have not shown it.
 
 Keeping takes 30% of the origin's CPU in a first night, by its profile. That is 8% of all nodes' CPU, before the suppliers' part. The files took 520 MB.
 

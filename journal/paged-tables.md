@@ -71,4 +71,3 @@ So at this size the last portfolio gains, and the median one and the total CPU d
 ## What is left
 
 - The catalogue and the roots still go through the general tables, which has since been made to fit ([B917](bugs/B917-portfolio-without-a-product-list-ends-with-limit.md)). `expiring` with many dated makers still ends with `limit` ([B472](bugs/B472-expiring-outgrows-its-memory.md)).
-- Nothing is kept from one night to the next.
