@@ -108,7 +108,8 @@ class Nodes:
                     if (extra := rows - fewer.facts.get(table, frozenset()))
                 }
             flags = "?skip_check=names,quantities,assemblies,revocations,outside"
-            flags += "&allow_withdrawals=true" * (self.cluster.peers[peer]["primary"] not in self.earlier)
+            is_earlier = self.cluster.peers[peer]["primary"] in self.earlier
+            flags += "&allow_removals=true" if is_earlier else "&allow_withdrawals=true"
             self.write(peer, "POST", "/facts" + flags, json.dumps(change), wanted)
 
     def write(self, peer: str, method: str, path: str, body: str, after: Member) -> None:
