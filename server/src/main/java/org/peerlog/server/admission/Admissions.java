@@ -125,6 +125,7 @@ public final class Admissions implements Queries {
   private long usedMillis;
   private long quickQueries;
   private volatile long loadedUntil = Long.MIN_VALUE;
+  private volatile long crowdedUntil = Long.MIN_VALUE;
   private volatile long coldCrowdUntil = Long.MIN_VALUE;
   private volatile boolean needsTicks;
 
@@ -251,9 +252,7 @@ public final class Admissions implements Queries {
           waiting.decideWaiting(now);
           bookings.giveUpWaiting(now);
           usedMillis += running.isEmpty() ? 0 : TICK_MILLIS;
-          if (forecast.hasSignOfLoad(now) || (usedMillis < COLD_MILLIS && isCrowded())) {
-            loadedUntil = now + LOADED_MILLIS;
-          }
+          noteSignsOfLoad(now);
           boolean isLoaded = isLoaded(now);
           for (RunningQuery query : List.copyOf(running.values())) {
             setSmall(query, query.provesSmall(now));
@@ -265,6 +264,21 @@ public final class Admissions implements Queries {
         /* mayNeedTicks= */ false);
   }
 
+  private void noteSignsOfLoad(long now) {
+    if (forecast.hasSignOfLoad(now)) {
+      loadedUntil = now + LOADED_MILLIS;
+    }
+    if (usedMillis < COLD_MILLIS && isCrowded()) {
+      crowdedUntil = now + LOADED_MILLIS;
+    }
+    // Queries that wait for a silent node, while this one rests, have gathered and are no crowd.
+    if (now < crowdedUntil
+        && !book.hasBeenBusySince(now - 3 * TICK_MILLIS)
+        && bookings.isAnyNodeSilent()) {
+      crowdedUntil = now;
+    }
+  }
+
   /** False on a node that holds no query. */
   public boolean needsTicks() {
     return needsTicks;
@@ -273,7 +287,7 @@ public final class Admissions implements Queries {
   /** Needs no lock. */
   boolean hasLatelySeenLoad() {
     long now = host.nowMillis();
-    return now < loadedUntil || forecast.hasSignOfLoad(now);
+    return now < Math.max(loadedUntil, crowdedUntil) || forecast.hasSignOfLoad(now);
   }
 
   /** Needs no lock. */
@@ -286,7 +300,9 @@ public final class Admissions implements Queries {
   }
 
   private boolean isLoaded(long now) {
-    return now < loadedUntil || waiting.isOverloaded(now) || bookings.isAKeeperFull(now);
+    return now < Math.max(loadedUntil, crowdedUntil)
+        || waiting.isOverloaded(now)
+        || bookings.isAKeeperFull(now);
   }
 
   /**
@@ -317,14 +333,22 @@ public final class Admissions implements Queries {
     } else if (isDue) {
       withdraw(query, Reason.LATE, now);
     } else if (query.isAtLastChance(now) && wasBookedInError(query, isLoaded, now)) {
+      if (query.wasStarved) {
+        query.ticket().account.outrankedAt = query.askedAt;
+      }
       withdraw(query, Reason.MISJUDGED, now);
     }
   }
 
-  /** Under load, a query that allows only a few seconds has no time to make up for a slow start. */
+  /**
+   * A token's first query has no price, so a node's warning of a surge is all there is to go by.
+   * Under load, a query that allows only a few seconds has no time to make up for a slow start.
+   */
   private boolean wasBookedInError(RunningQuery query, boolean isLoaded, long now) {
     long shortMillis = now < coldCrowdUntil ? SHORT_COLD_DEADLINE_MILLIS : SHORT_DEADLINE_MILLIS;
-    return query.ticket().isOneTooMany(now)
+    Account account = query.ticket().account;
+    return (account.isUntried() && (query.wasStarved || account.isBehindAnOutranked(query.askedAt)))
+        || query.ticket().isOneTooMany(now)
         || (isLoaded && query.deadline - query.askedAt < shortMillis);
   }
 
@@ -350,16 +374,19 @@ public final class Admissions implements Queries {
 
   /** A query reports a queue only once it has got through, so silence shows little in a crowd. */
   private boolean isUnlikelyToBeQueued(RunningQuery query, long now) {
-    if (bookings.isAHubSlowToReply(now)) {
+    boolean isLocal = query.ticket().account.shape.isLocal;
+    if (!isLocal && bookings.isAHubSlowToReply(now)) {
       return false;
     }
     boolean isColdAndBusy = usedMillis < COLD_MILLIS && book.hasBeenBusySince(query.askedAt);
     boolean cameInACrowd =
         query.startedAt >= query.ticket().dueAt || book.ownOpen() > running.size();
     boolean isAlone = host.sites() + waiting.size() <= 2 && !isColdAndBusy && !cameInACrowd;
-    return isAlone
-        ? now - query.startedAt >= 3 * TICK_MILLIS
-        : now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now);
+    // A surge may have left each origin alone. Only the query's own reports can show that.
+    return (isAlone
+            && now - query.startedAt >= 3 * TICK_MILLIS
+            && (isLocal || query.movesFreely(bookings.areKeepersIdle(now), now)))
+        || (now - query.askedAt > Ticket.DUE_MILLIS && query.isWorkedOn(now));
   }
 
   synchronized void ending(RunningQuery query) {
