@@ -1,6 +1,6 @@
 # Confirming a kept record
 
-This is the protocol, and the supplier's half. [One page](one-walk.md) has the design that it began from.
+This is the protocol, and the supplier's half; [the origin's](kept-tables-at-the-origin.md) is apart. [One page](one-walk.md) has the design that it began from.
 
 ## The problem
 
@@ -25,7 +25,7 @@ The name comes with the check, so the row need not have it. Lookups of the part'
 A confirmation moves the row's version on, so the feed need remember only one night. Without a row that holds, the record is taken from the cache or worked out, as for a call. The table is never believed when it says that a record differs.
 
 The table is in memory, outside the heap, and there is no file. A row rests on the change feed, which a restart empties, so a saved row would be of no use.
-It drops the rows that have gone longest unused, and no audit takes a long walk's row. It begins afresh when a member leaves, since records name members by their ids.
+No audit takes a long walk's row. A long walk takes an audit's, or else one that has long been unused, or else any. It begins afresh when a member leaves, since records name members by their ids.
 
 | case | what happens |
 |---|---|
@@ -37,6 +37,23 @@ It drops the rows that have gone longest unused, and no audit takes a long walk'
 | `confirm.opt-out` | The same, for all of that peer's records |
 | a liar | It can confirm only its own peers' records, which it could invent anyway |
 
+## What it costs
+
+`ConfirmationBenchmark` has one supplier with 270,000 parts under the standard rules, a real store and real frames, and no sockets. Four customers ask for all its parts each night, and 0.3% of the records change.
+The seed was 7331, which nothing was tuned on. **The machine was shared, at a load of 170 on its cores,** so the times are rough. Each cell has three runs. The last tokens were checked against calls.
+
+| for each part that is asked | µs, with a cache that holds all | µs, with a cache of 16 MiB | bytes |
+|---|---|---|---|
+| a first night, with nothing kept | 3.9; 3.5; 2.3 | 7.8; 6.8; 7.2 | 57.3 |
+| a first night | 3.6; 3.3; 2.7 | 7.5; 7.6; 8.4 | 57.4 |
+| the next night | 0.68; 0.55; 0.44 | 0.47; 0.49; 0.51 | 8.1 |
+| a night after a restart | 2.5; 2.1; 2.1 | 2.1; 2.5; 2.3 | 8.1 |
+
+- **Bytes are a seventh,** against the goal of a fifth, also after a restart. Huffman's code for the names gave 11.4 to 8.1 by itself.
+- **CPU is 6 to 7% where the cache is too small,** as it is at a large supplier. Where it holds everything, CPU is 16 to 19%, which misses the goal of a tenth. So did five million parts on real nodes, at 5 to 7 s against 31.
+- **Keeping added between −8% and 18% to a first night,** and about 5% in the mean. These runs can't show that it is under a tenth. We did not time a new audit, which notes a token only for a record that it has had to work out.
+- About a fifth of a check is the wait for its row to come from memory, though 32 are fetched together.
+
 ## Tests
 
 `ConfirmationHistoryTest` has two copies with real stores, and a model that has only sets of facts. Its histories have writes, undone writes, writes that the feed forgets, days that move both ways, `as_of`, new rules, withdrawn exports, a certifier, restores, skipped versions, restarts, members that leave, and damaged records.
@@ -44,6 +61,9 @@ It requires that a record is confirmed exactly when the model's is the same. The
 
 We planted 16 bugs, and each failed a test. The histories caught 11: a first or last day that is not tested; either kind of lookup not tested; a key without the generation or the shape; a table that outlasts a member; callees not tested; a version moved on too soon; an older snapshot taken for a newer; and no test of the tag.
 The directed tests caught the rest: a garbled version, no test of the digest, a version never moved on, no entry in the log, and exports not tested again.
+
+`security/supplier_lies_in_replies_to_visits.py` has a hostile member on real nodes, which sends false records and confirmations. With the origin's test of a record's sender taken out, it reports the false pass.
+We first put those lies in the promise check's `saboteur`. Its one run had four busy cores where it needs seven, and failed with late and refused queries before most lies were told, so we took them out again.
 
 ## Options that we rejected
 
@@ -67,8 +87,13 @@ But for one, these were not built. Their bytes are counted, against the 57 that 
 - **Names were first sent as they are,** but for a shared prefix. That was 11.4 bytes a record, or 19.8% of a first night, before any frame's own bytes. We had compared it with replies that were not compressed.
 - **Only long walks noted their tokens at first.** But a portfolio's first and last visits are not long. Now any visit notes a record that it has had to work out, which costs little beside that.
 
+- **The table first dropped the row that had gone longest unused.** On real nodes, nights of two shapes that needed a little more than its room then cost as much as a first one. The likely cause is that a night goes round, so the oldest row is the next that is needed.
+  In `TokenTableTest`, at 1.2 times the room, 9% of rows were found, and with victims by chance 69% are. The price is that dead rows leave a full table slowly: 93% are found on the sixth night after new rules, where all were. We did not repeat the run on real nodes.
+
 ## What is left
 
 - A restart, new rules or a member that leaves make the next night cost a first one's CPU at that supplier, though not its bytes. The design's reworking of rows in the background needs their names, which the table does not have.
 - So does a write to a relation that a rule looks up by something other than the part, such as `outside`, or to one that shares its group. The cache is exact, and serves as far as it reaches.
+- Each shape has its own row, so a monitor that also looks ahead needs two for a part.
+- The cache's key still has the day for the expansions of tables, though not for records.
 - Each copy has its own table, so a record that both confirm is worked out twice.

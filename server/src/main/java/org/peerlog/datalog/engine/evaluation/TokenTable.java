@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * What a node remembers in order to confirm a kept record without working it out: 32 bytes for each
  * subgoal, whoever has asked for it. It grows outside the heap, up to a budget, and then drops the
- * rows that have gone longest unused, those of long walks last. Any worker may use it.
+ * rows of short walks first, and next those that have long been unused. Any worker may use it.
  *
  * <p>Invariant: a reader gets a whole row that was put, or nothing. It may be another key's, so
  * {@link TokenFinder} masks each token with its key.
