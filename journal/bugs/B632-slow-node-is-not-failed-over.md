@@ -27,3 +27,6 @@ A node whose pings are prompt, and whose disk alone is slow, is not noticed unti
 ## What is left
 
 At 68b4ac7b the case showed the bug in 3 of 6 runs, on four cores each and side by side. Where the replies were read, the first of its three queries ended with `deadline`, and the others were complete. Why was not traced, and no further fix was tried.
+
+A ping waited for a silence, and so often came just before the node's next burst. [It no longer does](../twins.md#a-late-visit). Side by side on four shared cores, the case then passed in 4 of 4 runs, against 1 of 4 before.
+It stays open since the margin is thin: the first query took 3.7 to 5.4 s of its 6. It waits at least 1.5 s before it turns, and then does all its work again at a copy whose code is cold.
