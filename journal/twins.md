@@ -46,6 +46,9 @@ So here the placement gives nothing by itself. With four peers to a node, neighb
 | twins, and avoidance of a backlog | 514, 1,113 |
 | twins, in proportion to what they can spare; to its square | 406, 662; 398, 621 |
 
+**On real processes** we made one small run each, on a crowded machine. One origin asked 100 short queries in 25 s of a node that shared its core with three busy loops. As a twin it passed 31 of them on, and p50 and p90 were 220 and 293 ms.
+In a chain of four it passed none on, and they were 246 and 341 ms. That shows that the signal works, and little more. No night has been measured on twins.
+
 ## In an overload
 
 **We guessed that one rule could serve chains too,** and replace `BackloggedNodes`. It is in the commit "Share reads between a busy node and its partners by spare time". It shortened waits, as above, but three rows of `LoadTest` failed.
@@ -94,4 +97,5 @@ To hold all calls for tables until the walk's end would save up to half of those
 ## Tests
 
 `tools/simulate --twins` puts every peer on twins whose loads keep changing. Its seeds take turns at tables, paths, walks and outages, a quarter mix releases, and it goes with `--liar`.
+2,000 seeds passed on the first form of the rule. Of four bugs planted in the last form by hand, the unit test caught three, and the fourth changed nothing.
 `TwinLoadsTest` checks the rule on random placements, and that 400 origins together keep a twin that is ten times as slow short of full.
