@@ -97,5 +97,5 @@ To hold all calls for tables until the walk's end would save up to half of those
 ## Tests
 
 `tools/simulate --twins` puts every peer on twins whose loads keep changing. Its seeds take turns at tables, paths, walks and outages, a quarter mix releases, and it goes with `--liar`.
-2,000 seeds passed on the first form of the rule. Of four bugs planted in the last form by hand, the unit test caught three, and the fourth changed nothing.
+2,000 seeds passed on the first form of the rule, and 1,200 others on the last. Of four bugs planted in the last form by hand, the unit test caught three, and the fourth changed nothing.
 `TwinLoadsTest` checks the rule on random placements, and that 400 origins together keep a twin that is ten times as slow short of full.
