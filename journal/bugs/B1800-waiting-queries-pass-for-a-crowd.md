@@ -1,8 +1,11 @@
 # B1800: queries that wait for an absent peer pass for a crowd
 
-- Status: mended
+- Status: open
 - Promises: P31, P52
 - Tests: promises/waiting_queries_pass_for_a_crowd.py
+- Kind: overload
+- Symptom: If 16 queries wait at once for a peer whose nodes are paused, a node that has seen little use gives 429 to those that allow under 3.2 s, and names no peer.
+- Workaround: Allow deadlines of 10 s or more.
 
 ## How it showed
 
@@ -16,9 +19,9 @@ With 10 such queries, or with 100 that allowed 5 s, each named the supplier as `
 This is from reading the code. `Admissions.tick` takes 16 running queries for load while `usedMillis` is under a minute. That counts only the time in which a query was running, so a lightly used node stays new for long.
 `isCrowded` also counts the queries that only wait for a peer. `review` lets such a query go only if it is not threatened, which it now is, and so withdraws it at its last chance.
 
-## Fix
+## What was mended
 
-A new node no longer takes many open queries for load while its workers rest and some node is silent.
+A new node no longer takes many open queries for load while its workers rest and some node is silent. On a busy machine, the case then passed in one run and failed in the other, so the bug stays open.
 
 ## Test
 
