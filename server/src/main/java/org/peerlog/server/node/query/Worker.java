@@ -2,6 +2,7 @@ package org.peerlog.server.node.query;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +60,10 @@ final class Worker implements EngineHost, Jobs.Job {
   private final LinkNews<Engine> news = new LinkNews<>(this::enqueue);
   private final Displacement displacement = Displacement.ofThisProcess(workClock::nanos);
   private final Jobs.Waker waker;
+
+  /** Every visit needs some, and each call for them takes a lock that all threads share. */
+  private final ByteBuffer randomBytes = ByteBuffer.allocate(512).position(512);
+
   private volatile boolean running = true;
   private volatile @Nullable Heartbeat turn;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
@@ -284,7 +289,10 @@ final class Worker implements EngineHost, Jobs.Job {
 
   @Override
   public long randomLong() {
-    return RANDOM.nextLong();
+    if (!randomBytes.hasRemaining()) {
+      RANDOM.nextBytes(randomBytes.clear().array());
+    }
+    return randomBytes.getLong();
   }
 
   @Override
