@@ -13,8 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.peerlog.client.Check;
-import org.peerlog.datalog.language.ast.Declaration;
-import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
@@ -26,6 +24,7 @@ import org.peerlog.supply.feed.NearPrefixes;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.Spelling;
 import org.peerlog.supply.gate.Coverage.Certificate;
+import org.peerlog.supply.rules.StandardRelease;
 
 /**
  * A row that a mapping leaves out of the register revokes nothing, though it may be meant to.
@@ -121,6 +120,9 @@ final class LeftOutCertificateCheck implements GateCheck {
    */
   private static void forEachRespelt(
       Proposal write, List<Value[]> rows, LookAlikes.Names parts, Consumer<Value[]> action) {
+    if (rows.isEmpty()) {
+      return;
+    }
     Map<Value, List<Value[]>> unlisted =
         rows.stream()
             .filter(row -> !write.after.has(StandardTables.PART, row[0]))
@@ -164,8 +166,7 @@ final class LeftOutCertificateCheck implements GateCheck {
   }
 
   private static boolean isKeptIn(PeerState peer) {
-    return FactRows.declaration(peer.rules(), KEPT) instanceof Declaration declared
-        && declared.columns().toString().equals(COLUMNS);
+    return StandardRelease.declares(peer.rules(), KEPT, COLUMNS);
   }
 
   private static boolean replacesRegister(Section section) {
