@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.RowBlock;
 import org.peerlog.datalog.value.Text;
-import org.peerlog.peer.process.OwnThread;
+import org.peerlog.peer.process.ReusedThreads;
 
 /**
  * Gives a query's rows to a {@link Summary}, and at the verdict gives the summary's to the client.
@@ -43,6 +44,8 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
 
   /** Summing up more than this takes longer than some milliseconds. */
   private static final int SMALL_BYTES = 256 << 10;
+
+  private static final Executor SUMMING_THREADS = new ReusedThreads("summary");
 
   private final Queries.Admitted query;
   private final Supplier<Summary> newSummary;
@@ -191,7 +194,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     } else if (takenBytes <= SMALL_BYTES) {
       Thread.startVirtualThread(delivery);
     } else {
-      OwnThread.start("summary", delivery);
+      SUMMING_THREADS.execute(delivery);
     }
   }
 
