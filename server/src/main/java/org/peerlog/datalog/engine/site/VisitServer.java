@@ -218,7 +218,8 @@ public final class VisitServer implements SlicedWork {
             originNode() == attempt.context.node() ? done.records().copy() : done.records(),
             hasPaths
                 ? new VisitReply.Paths(done.hints(), paths.nonce(), checked, versions, lossMillis)
-                : VisitReply.Paths.NONE);
+                : VisitReply.Paths.NONE,
+            done.confirmations());
     failures.clear();
     bytesSent += sink.send(originNode(), reply);
   }
@@ -232,6 +233,7 @@ public final class VisitServer implements SlicedWork {
         + visit.terms().length
         + visit.shape().length
         + visit.calls().length
+        + visit.held().length
         + (long) Long.BYTES * visit.ended().length
         + (long) Message.ENTRY_BYTES * (visit.checks().size() + visit.versions().size());
   }
