@@ -12,7 +12,6 @@ import org.peerlog.datalog.value.Row;
 final class ReachedSubgoals {
   private static final int MOST_SLOTS = 1 << 19;
   private static final int FIRST_SLOTS = 64;
-  private static final int SLOTS_PER_CACHE_LINE = 8;
 
   private final long seed;
   private final MemoryAccount memory;
@@ -21,9 +20,6 @@ final class ReachedSubgoals {
   private long[] slots = {};
 
   private int size;
-
-  @SuppressWarnings("UnusedVariable") // Without it, the compiler would drop the loads.
-  private long prefetched;
 
   /**
    * @param seed secret, so that no member can aim at one slot
@@ -46,20 +42,6 @@ final class ReachedSubgoals {
     slots[at] = hash;
     size++;
     return true;
-  }
-
-  /**
-   * Draws the table towards the processor, if so many calls will touch much of it. It has gone cold
-   * since the last visit, and reading it in order costs less than a wait for each slot.
-   */
-  void prefetch(int calls) {
-    if (slots.length <= 4L * SLOTS_PER_CACHE_LINE * calls) {
-      long loaded = 0;
-      for (int at = 0; at < slots.length; at += SLOTS_PER_CACHE_LINE) {
-        loaded += slots[at];
-      }
-      prefetched = loaded;
-    }
   }
 
   boolean contains(int peer, Row binding) {

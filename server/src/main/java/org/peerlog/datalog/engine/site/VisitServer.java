@@ -32,7 +32,6 @@ import org.peerlog.datalog.value.MalformedException;
 public final class VisitServer implements SlicedWork {
   private static final int SERVER_BYTES = 1024;
   private static final int VISIT_BYTES = 256;
-  private static final int USUAL_CALL_BYTES = 16;
   private static final int RECENT_VISITS = 16;
 
   /** A long walk's records are mostly on disk, and a query that comes waits for the slice. */
@@ -192,7 +191,6 @@ public final class VisitServer implements SlicedWork {
     }
     paths.beginMessage(visit.criticalPath().hops(), visit.calls().length, attempt.query);
     paths.receiveChecks(visit.checks());
-    attempt.reached.prefetch(visit.isLong() ? 0 : visit.calls().length / USUAL_CALL_BYTES);
     return new VisitRun(visit, new VisitRun.Context(attempt, walk, peers, paths, agenda));
   }
 
