@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.LoadListener;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Route;
 
@@ -25,6 +26,9 @@ final class RoutePlanner {
   /** In place of a time, for a link that works but whose other end has refused the query. */
   private static final long REFUSED = Long.MIN_VALUE;
 
+  private final CoordinatorContext context;
+  private final long query;
+  private final LoadListener load;
   private final int originNode;
   private final int originPeer;
   private final NodeHealth health;
@@ -47,10 +51,13 @@ final class RoutePlanner {
 
   private record Cut(int reporter, int silent) {}
 
-  RoutePlanner(int originNode, int originPeer, NodeHealth health) {
-    this.originNode = originNode;
+  RoutePlanner(CoordinatorContext context, long query, int originPeer, LoadListener load) {
+    this.load = load;
+    this.context = context;
+    this.query = query;
     this.originPeer = originPeer;
-    this.health = health;
+    originNode = context.node();
+    health = context.health();
   }
 
   /** Returns whether that is news. */
@@ -175,7 +182,10 @@ final class RoutePlanner {
   Route route(long now, Supplier<List<Peer>> called) {
     IntSet down = health.down(now);
     down.addAll(lackOrigin.keySet());
-    IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
+    IntSet shunned =
+        cuts.isEmpty()
+            ? health.shunned(query, load.expectsLoad(), context.directory(), now)
+            : new IntOpenHashSet();
     cuts.forEach(
         (cut, failures) -> {
           if (failures != 2) {
