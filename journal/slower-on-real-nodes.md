@@ -6,6 +6,7 @@ The goal is twice the rate of an embedded Neo4j on 12 cores. We had 0.62, and a 
 If one cause made all the code three times slower, it would be worth more than any mending of the code. **There is no such cause, and the goal is missed.**
 
 Unless it says otherwise, a figure is from a 32-core virtual machine (AMD EPYC) that ran nothing else, with 400 peers, 10 million facts, the standard rules and seed 811. No answer was wrong.
+Real nodes were timed as two like clusters side by side, on 12 cores each.
 The machine has no performance counters, and like trials differ by up to 8% within minutes. Profiles are async-profiler's, without the compilers.
 
 ## The factor, step by step
@@ -23,7 +24,7 @@ The first three lines are `EngineBenchmark`: 12 engines on one thread, 500 forms
 
 - **The cores are not whole.** A counting loop took 0.5 s alone, and 0.72 to 0.91 s on all 32 at once, so they behave like pairs of hardware threads.
 - **They share a cache.** A dependent load took 17 ns within 4 MB, 29 within 16 MB, and 110 to 135 beyond 32 MB. Beside one more cluster, 16 MB took 115. Twelve nodes have far more than that in use.
-- **The 1.6 is work that the loop does not do.** Its own code is about 60% of a real node's profile, which is those 2.8 µs. So the row code is not slower there than in twelve plain processes.
+- **The 1.6 is work that the loop does not do.** Its own code is about 60% of a real node's profile, which is near those 2.8 µs. So the row code is hardly slower there than in twelve plain processes.
 
 | the rest of a node's CPU, with no writes | share |
 |---|---|
@@ -73,7 +74,7 @@ The first block was switched inside two running clusters, in trials of 4 s. Cell
 
 ## The roofline
 
-Twice Neo4j is about 1,300 audits a second of 3,400 rows: 9.2 ms of CPU for each, with its share of the writes.
+Twice Neo4j is about 1,300 audits a second of 3,400 rows: 9.2 ms of CPU for each, with its share of the writes. These are estimates, from the profile's shares.
 
 | ms for an audit, at that rate | today | at the design's floors |
 |---|---|---|
@@ -89,5 +90,5 @@ The first would only flatter this comparison, since members do not share machine
 ## Wrong guesses
 
 - We expected allocation to empty the caches, and planned to reuse the buffers of frames and answers. Adding 40% cost nothing that we could see, so we did not.
-- We expected longer turns and fuller visits to help, by running the same code for longer. Two nodes, with a tenth of the frames, took as long for a row as twelve (busy machine).
+- We expected longer turns and fuller visits to help, by running the same code for longer. Two nodes, with far fewer frames, took as long for a row as twelve (busy machine).
 - We read a query's table of reached subgoals in order before each visit, to spare a wait for each slot. Its searches took 1.0% of a profile, against 0.8 without, so we took that back.

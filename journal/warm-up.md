@@ -60,4 +60,4 @@ We had hoped to give the fault tests more room. Three runs of each kind ran side
 
 That is no clear gain, and 5% fewer writes. A node runs for weeks, so an eighth less CPU for a minute is not worth it. Where restarts under load matter most, the options can be given in `PEERLOG_JAVA_OPTS`.
 
-All those violations were late replies, missed deadlines or refusals, but for one. In the first run of `three-copies` with the options, a verdict said that a first version was gone, where the check allows no such loss (P34 `first_version`). Its history was not kept, and we did not trace it.
+All those violations were late replies, missed deadlines or refusals, but for one. In one run of `three-copies` with the options, a verdict said that a first version was gone, where the check allows no such loss (P34 `first_version`). Its history was not kept, and we did not trace it.
