@@ -105,6 +105,10 @@ CPU leaves out the JIT, which was still at work after 55 s of warm-up. No answer
 Against the control, a write costs 0.90 times what it did, of which the last change is about half. A row costs 0.89 times. The raw ranges overlap, so only those ratios show a gain.
 **The goal of 0.8 ms is missed by nearly four times.** A node here sees a write every 12 ms, so every step runs from cold caches, and each of its 29 sleeps costs about 50 µs. About 11 of those are in syncs, which sleep three times each on this file system.
 
+**Against a82eeb51, an audit with its writes still costs 1.35 times as much,** so the goal of 1.0 is missed. The two took turns on a quiet machine, each with its own driver and standard rules: 8 nodes, 40 peers, 1.6 million facts, and 64 forms and 160 writes a second.
+Without the JIT, a82eeb51 took 19.8, 19.5 and 18.6 ms, and this build 26.6, 23.3 and 26.4. Both answered the same 1,302 audits rightly, none from kept tables.
+The warm-up was only 45 s, where the first figure of 1.38 had six minutes and 20 nodes, so the two can't be compared. We did not profile this run. The gate, the witnesses, probes and the replica's third sync all came after a82eeb51.
+
 **Going back to 0.3.0.** It can't read the new records of kept versions, and would let a retry read a later version. So the saved list of losses always has two more, of every reader and dated at the end of time.
 0.3.0 dates those at its start, and this release leaves them out. A retry that spans such a return can be incomplete, but not wrong.
 
@@ -138,6 +142,17 @@ The attempt guesses what has changed from the store's refusal, but nothing rests
 
 An earlier run, at a third of that load, had 48, 43 and 43 ms. The goals of 9 s and 4 s are **missed**. A third of the one core goes to the JIT, and no step of the rest has over a sixth.
 These figures include a smaller change: a cursor's page now doubles only if a sixteenth of it was used, so that a sparse merge seeks.
+
+Three small changes followed. A night no longer reads the stored bills again to see that a given assembly has one, repeated lines are found without decoding rows, and sorted keys are fetched ahead. Together they aimed at a tenth of a night's CPU.
+
+| the same tool on a quiet machine, three turns | before (a1bec9e2) | after |
+|---|---|---|
+| first sync, s | 23.7, 19.4, 20.7 | 17.6, 20.3, 18.9 |
+| its longest small write, s | 8.9, 6.3, 6.6 | 6.6, 7.8, 7.6 |
+| the second and third nights, s | 6.9 to 7.6 | 6.1 to 7.4 |
+| the longest small write in any night, ms | 44 | 90 |
+
+That gain is within the noise, and all of 9 s, 4 s and a first sync's 100 ms are **missed**. The command is untrained here, and takes nearly 3 s of a night before the node has a row.
 
 A first sync still holds other writes while its parts are saved; [loads](loads.md#other-writers) says why.
 We also thought of giving the parts a version far ahead, so that small writes could take the numbers below it. But a revocation in between would make the load stale after its parts were saved, and versions would jump. Not built.
