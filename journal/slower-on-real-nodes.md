@@ -76,7 +76,7 @@ The first block was switched inside two running clusters, in trials of 4 s. Cell
 
 e8427197 had three turns on a new seed, with cheaper writes too. [The raw lines](results/one-machine/beside-neo4j-e8427197.txt) have each trial, and no answer was wrong.
 
-The form held 448, 462 and 435 a second, and Neo4j 733, 835 and 640: **0.61, where it was 0.62.** Both rose by about a fifth since [the last comparison](one-table.md#three-turns), so that is the machine or the seed, and no gain of ours.
+The form held 448, 462 and 435 a second, and Neo4j 733, 835 and 640: **0.61, where it was 0.62.** Both rose by about a fifth since [the last comparison](one-table.md#three-turns), on another machine and seed, so we can claim no gain.
 With no writes the ratio was 0.91, and both took 4.7 or 4.8 µs for a row. Writes took a third of our rate, and none of Neo4j's that we could see.
 
 The ten guards ran once, beside a1bec9e2. Their medians lay from 25% below its to 27% above, and in no guard were all three passes more than 1% slower. None moved more than 1.4 times the facts needed.
