@@ -162,10 +162,24 @@ Only root may raise a thread's priority, but anyone may lower the others'. 51451
 The last two rows also had the cheaper start, and a shorter rehearsal. Lowered threads lose to every other process on their cores, such as a node that is starting, or a command.
 It may be right for a node in a control group of its own, as the service is.
 
+## On real processes
+
+These are from one full CI run after the changes above, on the scenarios' usual seeds, with six to ten nodes. They are no measure of 40 or 400 nodes, or of goodput in rows.
+
+| goal | scenario | seen | |
+|---|---|---|---|
+| 3× and 10×, steady and in a burst | `overload` | One phase missed its bound on admitted queries. Goodput kept the scenario's half | not met |
+| every node restarted under a crowd | `restart` | Six late replies, and three phases that missed that bound | not met |
+| half load during a pause | `three-copies` | No violation, where the run before had six refusals | met |
+| half load during a move | `move` | None with six cores for the nodes. With four, B248 still shows | in part |
+| beside one token's flood | `hog` | Two bystanders refused, and four verdicts that blamed a query for load | not met |
+
+The longer book may have a price. `late_429` was 5, 4, 19 and 2 in `crash`, `disk`, `power` and `network`, and 2, 2, 5 and 1 in the run before. The cap is 45. Much else had changed between those runs.
+
 ## What is left
 
 1. Keepers are chosen by each origin, and need not be the hubs. A keeper should count the sites that have not booked with it.
 2. The trial has run only in the simulation, and does not cover a token whose price is that of small queries.
-3. Admission has not shrunk. One order has 240 fewer lines, and should be tried on real processes. It needs a rule for a flood's bystanders first.
-4. B248's test is as weak as it was.
+3. Admission has grown by 170 lines. One order has 240 fewer lines, and should be tried on real processes. It needs a rule for a flood's bystanders first.
+4. B248's test is as weak as it was, and the simulation has neither twins nor kept tables.
 5. A JVM's first crowd still gets most of its refusals after a second.
