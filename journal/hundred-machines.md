@@ -44,7 +44,7 @@ All but the fourth line are `fresh`. Each lasted 30 s.
 | the first night, beside 50 audits a second | 109; 142; 206 | 173 MB | 28,000 | 59 s each, with the audits |
 | the next, after 0.1% had changed, alone | 43; 53; 100 | 25 MB | 4,600 | 26 s each |
 
-A portfolio had 2.7 million parts. The first night of 0.2.0 on 100 machines took 749 s, on another seed.
+A portfolio had 2.7 million parts. [An earlier first night on 100 machines](pulled-walks-on-100-machines.md), in ranges, took 749 s.
 
 - **Pings and mappings are gone from the night:** 300 and 8 a second in all. Rows now fill the busiest machines, and not packets.
 - **Audits beside it suffer.** In its first 140 s, 44 of 7,020 were refused, 3 missed, and the p99 was 7.4 s. Once it had ended, the p99 was 1.0 s. The goal is 1.5 times, and none refused.
