@@ -65,6 +65,8 @@ A primary that the origin has lost gets none, and such a retry can still be inco
 A write may skip a replica and so pass its readers by, with no loss recorded. So each of three copies also reports for how long it has served the version that a retry reads. A replica reads only once it has every acknowledged write, so an attempt that began later can't have read an earlier version.
 At first only the primary spoke, and it gave the age of its last write. That [doubted the very version that it held](bugs/B441-retry-at-the-last-of-three-copies.md). `VersionAges` keeps the times of at least 2,048 versions, and an older one seems younger than it is.
 A write between the attempt's start and the arrival of its `Hold` still makes the held version doubtful, and rightly: the replica may have read the one before.
+The promise check's `three-copies` allows no such loss, and reported one in 2 of 30 runs of seed 5206. In the run that was kept, two queries began at 30.497 s, and the peer was written three times between 30.4 and 30.8 s. A replica was paused at 30.78 s, and the cores were full.
+That fits this window, though we did not see the routes. It is not mended. Closing it would cost each attempt a round trip to the primary before it reads a replica.
 
 Seed 5103507 of `--three-copies` read a later version, by a fault of the model. Each crash there emptied the copy's saved versions, and it crashed both copies that had a write at once. Real ones save those versions before the write. The model now loses one disk at a time.
 
