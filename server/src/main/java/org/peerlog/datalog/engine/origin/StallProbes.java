@@ -28,6 +28,7 @@ final class StallProbes {
   private final long startedAt;
   private final long deadline;
   private final IntSet quietNodes = new IntLinkedOpenHashSet(0);
+  final it.unimi.dsi.fastutil.ints.Int2IntMap silentLooks = new it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap(0);
   private long stallMillis = STALL_MILLIS;
   private long movedAt;
   private long checkAt;
@@ -105,6 +106,8 @@ final class StallProbes {
     awaited.get().forEach(each -> owing.add(each.message().node()));
     owing.remove(context.node());
     owing.intStream().filter(quietNodes::contains).forEach(context.links()::probe);
+    silentLooks.keySet().retainAll(owing);
+    owing.forEach(node -> silentLooks.put(node, quietNodes.contains(node) ? silentLooks.get(node) + 1 : 0));
     quietNodes.clear();
     quietNodes.addAll(owing);
   }

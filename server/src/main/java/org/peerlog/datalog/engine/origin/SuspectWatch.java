@@ -15,6 +15,8 @@ final class SuspectWatch {
   /** How long an attempt bears with a lagging node. */
   private static final long SLOW_MILLIS = 2000;
 
+  private static final int LATE_LOOKS = Integer.getInteger("lateLooks", 1000);
+
   private final CoordinatorContext context;
   private final RoutePlanner routePlanner;
   private final Blame blame;
@@ -59,6 +61,15 @@ final class SuspectWatch {
    * query may just be a long one, so it turns only once, and while it has time to redo its work.
    */
   @Nullable Integer slowNode(Attempt attempt, long now, long deadline) {
+    // An experiment that lost: see journal/twins.md.
+    if (!hasLeftSlowNode && attempt.walk() != null) {
+      for (var late : attempt.probes.silentLooks.int2IntEntrySet()) {
+        if (late.getIntValue() >= LATE_LOOKS && attempt.probes.silentLooks.size() * 4 <= attempt.nodes.size()) {
+          hasLeftSlowNode = true;
+          return late.getIntKey();
+        }
+      }
+    }
     long patience = Math.min(SLOW_MILLIS, (deadline - attempt.startedAt) / Hedging.AGE_DIVISOR);
     if (hasLeftSlowNode
         || now - attempt.startedAt < patience
