@@ -78,7 +78,7 @@ These are `LoadScenarios.failover` on 40 nodes at 40 ms, seeds 1 and 2, and the 
 | no fault, 0.5% loss, 80% of the capacity | 0.64; 0.65 s | 0.77; 0.76 s |
 | audits that started over there, of about 790 | 15; 3 | 224; 238 |
 
-**It was left out.** A lost packet makes a visit late by over 0.2 s, so there is little room between that and suspicion. To send only the visit again, within the attempt, would cost less. But a node serves only what the route gives it, so that needs a change of the wire.
+**It was left out,** and is at 7c1f9fd3. A lost packet makes a visit late by over 0.2 s, so there is little room between that and suspicion. To send only the visit again, within the attempt, would cost less. But a node serves only what the route gives it, so that needs a change of the wire.
 
 **At peak, detection is not what costs.** On 100 nodes at 70% of the capacity, the pause took the median from 0.35 to 1.59 s, though only 53 of 1,395 audits started over. We take it that the hub's other copy was then offered more than it could serve. No hedge mends that; only spare capacity does.
 
