@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P210, P158
-- Tests: SyncCommandTest
+- Tests: SyncCommandTest, caveats/export_cut_short.py
 
 ## How it showed
 

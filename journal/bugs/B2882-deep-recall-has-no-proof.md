@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P30, P250
-- Tests: none
+- Tests: files/deep_recall_has_no_proof.py
 - Kind: operations
 - Symptom: `why` gives 400, "more than 256 literals in this body", for a row of `recalls` or `screen` whose part lies a few hundred steps below the product.
 - Workaround: Prove the same finding from an assembly that is nearer to it.
@@ -15,3 +15,9 @@ A chain of 100 is proved, and so is the row of `upstream` on the chain of 300. I
 ## Cause
 
 By the message, the row's grounds are one query with literals for each step, which meets the language's limit on a body.
+
+## A later case
+
+An independent reading of what the journal, documents and tests admitted wrote it, at 55954b78.
+
+- Cause: `Prover.grounds` parses the row's grounds as one body, which meets the limit of 256 literals. Fix: have the form give them as rules of 200 literals each.

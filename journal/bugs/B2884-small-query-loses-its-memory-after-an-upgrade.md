@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P20, P50
-- Tests: none
+- Tests: files/earlier_rules_are_charged_once_for_each_peer.py
 - Kind: operations
 - Symptom: On small heaps, soon after an upgrade from 0.3.0, a small query ended with `limit`, since "other requests need its node's memory", though few were running.
 - Workaround: Ask again.
@@ -25,3 +25,13 @@ The gate's other scenarios counted none, and nor did the upgrade from this relea
 ## Cause
 
 Not traced. Three runs can't show that it came between those two commits.
+
+## A later case
+
+An independent reading of what the journal, documents and tests admitted wrote it, at 55954b78.
+
+- Steps: 120 peers on two nodes of 384 MiB have the same rules, and have answered some queries. Each installs new rules, as `rules upgrade` does. An earlier answer of 119 rows is asked for with `as_of`: 429, "other requests need its node's memory", 5 times of 5. Once rows have left, `AnswerStream.crowdedOut` makes that `limit`.
+- Cause: `Programs.parse` gives equal rules one `Program`, but each `Schema` has its own `SharedMemory`, which charges `program.bytesNow()` in full once it is replaced. So one object is charged once for each peer and version that queries hold, even while it is other peers' present program. `SharedMemory.settle` then revokes every holder.
+  With 20 peers, that query held 72 MiB, and 0.1 MiB without `as_of`. With the program's bytes taken out of that charge, the case passed.
+  This fits the failed run, whose peers switch between two texts of rules, and whose four clients were using `as_of`. That run was not repeated.
+- Fix: put the `SharedMemory` on the `Program`, count the schemas that keep it, and charge it once when the last is replaced.

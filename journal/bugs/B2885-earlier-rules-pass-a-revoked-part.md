@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P140, P150
-- Tests: none
+- Tests: files/earlier_rules_pass_a_revoked_part.py, files/earlier_rules_vouch_for_a_revoked_part.py
 - Kind: false-pass
 - Symptom: If a supplier has not run `peerlog rules upgrade`, its revoked part passes on a site certificate to another standard, and so can your product. Its own status warns of that, but your audit does not.
 - Workaround: Ask your suppliers to run `peerlog rules upgrade`. The `unknown` rows of `peerlog recalls` name those that have not.
@@ -23,3 +23,13 @@ In those rules, a revocation ends only the site certificates to its own standard
 
 - A node of this release already derives relations for the forms. It could add the revocation to the dossier, whatever the age of its peer's rules.
 - For a maker that still runs 0.3.0, the asked node could make a finding of each part that passes only on a site certificate. That would fail sound audits too.
+
+## A later case
+
+An independent reading of what the journal, documents and tests admitted wrote it, at 55954b78.
+
+- Steps: the supplier has PIN with an AS9100 certificate, and an ISO 9001 site certificate that both sides accept. It revokes PIN. `upstream`, `portfolio` and `products` all pass the buyer's DOOR. Every peer is in this state after an upgrade, until its owner acts.
+  A second case shows the same for a non-member's revoked part, which stays `accepted` on that supplier's site certificate. The bug's file does not have that form.
+- Cause: `standard-0.3.0.dl` ends a site's cover only for the revoked standard. `StandardRelease.warning` knows that, and tells only the supplier. `DossierRules` passes that peer's `evidence` on as it is.
+- Fix, for B3200 and B3210 too: the node should not wait for its owner. Where a program has the very rules of 0.3.0 for `certificate_of`, `vouched_for`, `finding` and `evidence`, let `FormRelations` derive the dossier from the present ones, and let the node keep the revocations' history whatever the rules declare.
+  The journal rejected that as showing a private table. But `status` already exports "revoked on", so only its timing is new. For a *node* of 0.3.0, the origin knows the wire version: name that maker beside the verdict, as for a dead feed.

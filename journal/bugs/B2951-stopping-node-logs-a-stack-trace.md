@@ -2,7 +2,7 @@
 
 - Status: open
 - Promises: P103
-- Tests: none
+- Tests: files/stopping_node_logs_a_stack_trace.py
 - Kind: operations
 - Symptom: A node that accepts a connection while it stops can log a warning with `channel not registered to an event loop`.
 
@@ -13,3 +13,9 @@
 ## Cause
 
 `AcceptingTransport.AcceptPacer` asks for the accepted channel's event loop, though the channel was not registered. That is probably because the loops were shutting down.
+
+## A later case
+
+An independent reading of what the journal, documents and tests admitted wrote it, at 55954b78.
+
+- Steps: keep connecting to a node, and send it `SIGTERM`. Cause: `AcceptPacer.channelRead` asks for the loop of a channel that was not registered. Fix: test `isRegistered()`, and otherwise release the permit.

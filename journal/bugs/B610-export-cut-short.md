@@ -1,8 +1,11 @@
 # B610: an export that was cut short makes a failing product pass
 
-- Status: mended
+- Status: open
 - Promises: P210, P158
-- Tests: RowCountsTest, FileUploadTest, caveats/export_cut_short.py
+- Tests: files/file_loses_just_its_last_line.py
+- Kind: false-pass
+- Symptom: With no manifest, a bill's file that was cut short is taken for a removal, and a failing product can then pass.
+- Workaround: Name a manifest or a closing line in the mapping.
 
 ## How it showed
 
@@ -32,3 +35,7 @@ Removing a failing part is the usual way to close a finding, and I6 and P153 hav
 
 A mapping names a manifest or a closing line, and a file with another number of rows is refused: see [row counts](../row-counts.md). The case gained a manifest, and is otherwise as it was.
 With neither, the cut still passes. No fix can exist for that, and docs/limits.md says so.
+
+## Opened again
+
+The manifest is optional, so the default feed was not mended: see B3206. `RowCountsTest`, `FileUploadTest` and `caveats/export_cut_short.py` hold the manifest.

@@ -1,8 +1,11 @@
 # B619: a member that breaks the protocol, or a replica's host, can add false rows
 
-- Status: mended
+- Status: open
 - Promises: P12, P15, P86
-- Tests: ConfirmedProofTest, WhyTest
+- Tests: none
+- Kind: answer
+- Symptom: A replica's host can answer falsely for the peer that it hosts.
+- Workaround: Place replicas only with members whom you trust.
 
 ## How it showed
 
@@ -23,3 +26,7 @@ There are three parts. The first two have no fix, and docs/limits.md says why.
 - **A relayed proof** is mended: `b` could turn `grade(failed)` at `c` into `grade(passed)`. Now [the origin asks each peer for its own steps](../confirmed-proofs.md).
 
 [The check of rebuilds](../checked-rebuilds.md) does not reach this. It needs the primary's secret and reads every fact, while an asker has neither.
+
+## Opened again
+
+Only the relayed proof was mended, which `ConfirmedProofTest` and `WhyTest` hold. A host's false answer still breaks P12 and P15. `security/new_primary_believes_forged_facts.py` shows how a host swaps its copy.

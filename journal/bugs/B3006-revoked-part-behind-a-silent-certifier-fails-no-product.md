@@ -1,0 +1,15 @@
+# B3006: a product with a revoked part is `unknown`, and not `fail`, while a certifier is down
+
+- Status: open
+- Promises: P242
+- Tests: forms/revoked_part_behind_a_silent_certifier_fails_no_product.py
+- Kind: answer
+- Symptom: A product with a revoked part is `unknown`, and not `fail`, while a certifier is down.
+
+## How it showed
+
+An independent test of the query core and the forms found it at 55954b78. The cause and the suggested fix come from reading the code.
+
+- Steps: WING has forge's STRUT, which has mill's BAR, which is revoked. forge's certifier is down. `upstream WING` has BAR as a settled finding. `products` says `unknown` with 0 findings, and the portfolio's row for BAR has `Affected` 0.
+- Cause: `Containment` climbs only the lines in dossiers. A dossier comes whole or not at all, so STRUT's lines are lost with its evidence, although the walk has followed them.
+- Fix: where a part's dossier has not come, climb its record's calls, which the origin has.

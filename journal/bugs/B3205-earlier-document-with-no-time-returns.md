@@ -1,0 +1,15 @@
+# B3205: an earlier document comes back if its time can't be read
+
+- Status: open
+- Promises: P175
+- Tests: files/earlier_document_with_no_time_returns.py
+- Kind: false-pass
+- Symptom: An earlier document comes back if its time can't be read.
+
+## How it showed
+
+An independent reading of what the journal, documents and tests admitted found it at 55954b78. The cause and the suggested fix come from reading the code.
+
+- Steps: import a document whose time is `01/03/2026 08:00`, then a later one that adds an expired pin, then the first file again. It is taken, with no word of its time, and DOOR passes.
+- Cause: `Document` takes such a time for none, and `Edition.isOlderThan` takes no time for "not older".
+- Fix: need `--force` for a document with no age over one that has an age. Keep the digests of a product's last documents too, which catches a file that returns.

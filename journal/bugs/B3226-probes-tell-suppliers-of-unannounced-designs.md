@@ -1,0 +1,15 @@
+# B3226: probes tell suppliers of unannounced designs
+
+- Status: open
+- Promises: P78
+- Tests: none
+- Kind: security
+- Symptom: Probes tell suppliers of unannounced designs.
+
+## How it showed
+
+An independent reading of what the journal, documents and tests admitted found it at 55954b78. The cause and the suggested fix come from reading the code. It has no case yet.
+
+- Fault: By default, probes send suppliers the part numbers in every bill, with no query, also of assemblies that are in no product, such as an unannounced design.
+- Admitted in: SECURITY.md, "What you buy".
+- Cause, and a fix: `ProbeStarts` takes every assembly. Start from `catalogue(P, product)`, or make it opt-in. Small.
