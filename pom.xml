@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.peerlog</groupId>
   <artifactId>peerlog-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Peerlog</name>
   <description>Recursive Datalog queries over facts and rules owned by independent peers.</description>

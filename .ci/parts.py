@@ -12,7 +12,7 @@ from scheduler import LOGS, Part
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "acceptance/cases"))
 from bugs import Bug, read_bugs
-from releases import FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, RELEASE_0_3_0, home_of
+from releases import FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_0_4_0, home_of
 
 CONFORMANCE = Path("../shared/conformance/run.py")
 CASES = Path("acceptance/cases")
@@ -71,7 +71,9 @@ RELEASED_PYTHON = [*AS_BUILT, f"PEERLOG={RELEASE}/peerlog", "python3", "-B", "-u
 BUILT_PYTHON = [*AS_BUILT, "python3", "-B", "-u"]
 
 # These folders' cases run commands or wait for states, with little load. The others judge deadlines under load.
-LIGHT_CASES = "access audits caveats clients files language membership operations operator writes".split()
+LIGHT_CASES = (
+    "access audits caveats clients contracts files forms language lots membership operations operator writes".split()
+)
 LIGHT_CASE_CORES = 2
 USUAL_CASE_CORES = 4
 CROWDED_CASE_CORES = {
@@ -92,6 +94,7 @@ CASE_NEEDS = {
     "RELEASE_0_1_0": f"build-{RELEASE_0_1_0}",
     "RELEASE_0_2_0": f"build-{RELEASE_0_2_0}",
     "RELEASE_0_3_0": f"build-{RELEASE_0_3_0}",
+    "RELEASE_0_4_0": f"build-{RELEASE_0_4_0}",
 }
 
 # An open bug may be a hang, which must not hold its cores for long.
@@ -211,9 +214,9 @@ def promise_parts() -> Iterator[Part]:
     for scenario, seed in seeds.items():
         yield promise_part(scenario, scenario, seed)
     yield promise_part("next-release", "upgrade", 5206)
-    builds = [f"PEERLOG={home_of(RELEASE_0_3_0)}/peerlog", f"PEERLOG_NEXT={RELEASE}/peerlog"]
+    builds = [f"PEERLOG={home_of(RELEASE_0_4_0)}/peerlog", f"PEERLOG_NEXT={RELEASE}/peerlog"]
     upgrade = promise_part("upgrade", "upgrade", 5206, ["env", *builds, *BUILT_PYTHON])
-    upgrade.after += (f"build-{RELEASE_0_3_0}",)
+    upgrade.after += (f"build-{RELEASE_0_4_0}",)
     yield upgrade
     for scenario in dict.fromkeys([*seeds, "two-disks", "storm", "hostile", "spy", "saboteur"]):
         part = promise_part(f"new-seed-{scenario}", scenario, secrets.randbelow(1_000_000))
@@ -222,9 +225,9 @@ def promise_parts() -> Iterator[Part]:
 
 
 def old_build_parts() -> Iterator[Part]:
-    """The last two releases are trained, since the tests that run their nodes judge deadlines."""
-    for commit in (FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, RELEASE_0_3_0):
-        command = "train" if commit in (RELEASE_0_2_0, RELEASE_0_3_0) else "--version"
+    """The last three releases are trained, since the tests that run their nodes judge deadlines."""
+    for commit in (FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_0_4_0):
+        command = "--version" if commit in (FORMAT_ONE, RELEASE_0_1_0) else "train"
         yield preparation(f"build-{commit}", 4, ["python3", "-B", str(CASES / "releases.py"), commit, command])
 
 

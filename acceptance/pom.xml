@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.peerlog</groupId>
     <artifactId>peerlog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>peerlog-acceptance</artifactId>
   <description>Tests that drive real node processes from outside. Not shipped.</description>

@@ -7,6 +7,7 @@ import tempfile
 from pathlib import Path
 
 FORMAT_ONE, RELEASE_0_1_0, RELEASE_0_2_0, RELEASE_0_3_0 = "f03994ff", "8997f7a2", "a82eeb51", "9c8c6f1b"
+RELEASE_0_4_0 = "55954b78"
 
 
 def home_of(commit: str) -> Path:

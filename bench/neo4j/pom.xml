@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.peerlog</groupId>
     <artifactId>peerlog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>peerlog-bench-neo4j</artifactId>

@@ -19,7 +19,7 @@ public record Release(String name, VersionRange wire) {
   /** Another member chooses its name, which is then shown in verdicts and logs. */
   private static final Pattern NAME = Pattern.compile("\\d[\\w.+-]{0,31}");
 
-  public static final Release CURRENT = new Release("0.4.0", new VersionRange(17, 19));
+  public static final Release CURRENT = new Release("0.5.0", new VersionRange(17, 20));
 
   /** A node writes the one that its operator has confirmed. */
   public static final VersionRange DISK_FORMATS = new VersionRange(4, 4);
