@@ -1,10 +1,8 @@
 # B3126: loading notices takes their number times the lines bought from their maker
 
-- Status: open
+- Status: mended
 - Promises: P304, P99
-- Tests: size/each_notice_reads_all_lines_from_its_maker.py
-- Kind: crash
-- Symptom: Loading notices takes their number times the lines bought from their maker.
+- Tests: UnreadRowsTest, size/each_notice_reads_all_lines_from_its_maker.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test at the system's limits found it at 55954b78. The cause and t
 - **Cause:** `TraceChecks.checkNotices` calls `find(BOM, 2, maker, isAlike)` for each such notice, and so works out the skeleton of every line from that maker each time.
 - **Fix:** Collect the notices' skeletons first, and pass over the lines once; or use the `PrefixSearch` of the other checks.
 - **How often:** 2 of 2.
+
+## How it was mended
+
+Each part and maker is judged once, and like names are found by `LookAlikes`, which seeks through the sorted index. See [the design](../unread-rows.md), which also has the cost.

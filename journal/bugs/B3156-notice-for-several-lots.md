@@ -1,10 +1,8 @@
 # B3156: a notice names two lots in one field
 
-- Status: open
+- Status: mended
 - Promises: P353, P157
-- Tests: lots/notice_for_several_lots.py
-- Kind: false-pass
-- Symptom: A notice names two lots in one field.
+- Tests: UnreadRowsTest, lots/notice_for_several_lots.py
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of files, lots, notices and declarations found it at 55954b7
 - **Steps:** The lot is `"H-77, H-78"`, and the maker has shipped both. Neither is recalled. A range and `All lots` are saved as silently. In a public file of 72 recalls, only one gave a bare lot.
 - **Cause:** As B3155.
 - **Fix:** As B3155, and refuse a lot that holds known lots between separators.
+
+## How it was mended
+
+`NoticeLotCheck` refuses a lot that holds a known one between separators. `FoldedNameCheck` refuses a list, a range, a pattern or bare words by their shape, so also where the peer knows no lots. See [the design](../unread-rows.md), which also has the cost.

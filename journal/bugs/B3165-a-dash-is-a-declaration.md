@@ -1,10 +1,8 @@
 # B3165: a dash, or `#N/A`, counts as a declaration
 
-- Status: open
+- Status: mended
 - Promises: P246, P160
-- Tests: lots/a_dash_is_a_declaration.py
-- Kind: false-pass
-- Symptom: A dash, or `#N/A`, counts as a declaration.
+- Tests: UnreadRowsTest, lots/a_dash_is_a_declaration.py
 
 ## How it showed
 
@@ -12,3 +10,7 @@ An independent test of files, lots, notices and declarations found it at 55954b7
 
 - **Steps:** PIN's only declaration has the value `-` or `#N/A`. The screen passes, though `values` shows it. Both are refused as a part's number.
 - **Cause and fix:** As B3164. Published lists have `-` for a group with no number, so `restricted` should go on taking that, or say how to skip it.
+
+## How it was mended
+
+`FoldedNameCheck` puts topics and values through the check of names. A dash in `restricted` gets only a warning, since published lists have it for a group.

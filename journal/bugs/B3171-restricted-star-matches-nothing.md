@@ -1,10 +1,8 @@
 # B3171: a restricted `*` matches nothing
 
-- Status: open
+- Status: mended
 - Promises: P157
-- Tests: lots/restricted_star_matches_nothing.py
-- Kind: false-pass
-- Symptom: A restricted `*` matches nothing.
+- Tests: UnreadRowsTest, lots/restricted_star_matches_nothing.py
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of files, lots, notices and declarations found it at 55954b7
 - Steps: `restricted` has the value `*`, which means any as a lot or a declared part. It matches nothing.
 - Cause: `Identifiers.MARKS_ALONE` spares a star, and nothing reads it here.
 - Fix: Refuse it, or let it mean any.
+
+## How it was mended
+
+`FoldedNameCheck` refuses `*` as a topic or a value.

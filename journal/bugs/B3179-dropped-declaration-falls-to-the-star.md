@@ -1,10 +1,8 @@
 # B3179: a declaration of lead is dropped with no flag, and `*` then covers the part
 
-- Status: open
+- Status: mended
 - Promises: P354, P253
-- Tests: lots/dropped_declaration_falls_to_the_star.py
-- Kind: false-pass
-- Symptom: A declaration of lead is dropped with no flag, and `*` then covers the part.
+- Tests: UnreadRowsTest, lots/dropped_declaration_falls_to_the_star.py
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of files, lots, notices and declarations found it at 55954b7
 - **Steps:** An export leaves out declarations that have run out. PIN's said lead. The sync is taken, and the customer's screen passes.
 - **Cause:** `TraceChecks` guards the other four tables, and not this one.
 - **Fix:** Need `--allow-withdrawals` where the part stays, and `*` would cover it.
+
+## How it was mended
+
+`CoveredDeclarationCheck` needs `allow_withdrawals` to drop a part's last declaration for a topic, if `*` would then cover the part or a twin of it.

@@ -36,6 +36,9 @@ public final class SectionOptions {
    */
   public static final String LEFT_OUT = "left_out";
 
+  /** Likewise the declarations, each with a line for its part, its maker and its topic. */
+  public static final String LEFT_OUT_DECLARATIONS = "left_out_declarations";
+
   /** The first fields of the lines that were taken for titles, but could be rows, between tabs. */
   public static final String TITLES = "titles";
 

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.PRODUCT;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,41 @@ final class PeerState {
   /** The values in a column of the stored rows. */
   LookAlikes.Names names(String relation, int column) {
     return (mayBegin, action) -> facts.search(relation, column, mayBegin, action);
+  }
+
+  /** Those in the last of some columns, of the stored rows that have a key in the others. */
+  LookAlikes.Names names(String relation, List<Integer> columns, Value... key) {
+    return (mayBegin, action) -> facts.search(relation, columns, key, mayBegin, action);
+  }
+
+  /**
+   * The values in the second of two columns, of the stored or derived rows with one in the first.
+   */
+  Set<Value> valuesBeside(String relation, int column, Value value, int wanted) {
+    Set<Value> values = new LinkedHashSet<>();
+    if (StandardTables.fits(rules(), relation)) {
+      var _ =
+          facts.find(
+              relation,
+              List.of(column, wanted),
+              new Value[] {value},
+              /* isDistinct= */ true,
+              each -> {
+                values.add(each.row()[wanted]);
+                memory.hold(values.size() * RowMemory.bytesOf(each.row()));
+                return false;
+              });
+      if (hasRules(relation)) {
+        ask(facts, relation, column, value).rows().forEach(row -> values.add(row[wanted]));
+      }
+    }
+    return values;
+  }
+
+  /** Among the stored rows with a key in some columns. Those that the write adds come first. */
+  @Nullable StagedRow find(
+      String relation, List<Integer> columns, Value[] key, Predicate<StagedRow> test) {
+    return facts.find(relation, columns, key, /* isDistinct= */ false, test);
   }
 
   /** Among the stored rows. Those that the write adds come first. */

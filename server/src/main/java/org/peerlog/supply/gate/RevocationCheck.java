@@ -32,7 +32,7 @@ final class RevocationCheck implements GateCheck {
   /** Programs write this day, or an earlier one, where they have none. */
   private static final Value LAST_PLACEHOLDER = Date.of(LocalDate.EPOCH);
 
-  private static final int MOST_YEARS_AHEAD = 5;
+  static final int MOST_YEARS_AHEAD = 5;
 
   @Override
   public Check name() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.peerlog.client.Check;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.Program;
@@ -37,10 +38,14 @@ public final class SlipGate {
           new SupplierCheck(),
           new UnknownSupplierCheck(),
           new StandardNameCheck(),
-          new WaiverCheck(),
-          TraceChecks.ROWS,
-          TraceChecks.NAMES,
-          TraceChecks.NOTICES);
+          new WaiverCheck());
+  private static final List<GateCheck> OF_TRACES =
+      Stream.of(
+              Stream.of(new TraceTablesCheck(), new CoveredDeclarationCheck(), new TopicCheck()),
+              Stream.of(TraceTable.values()).flatMap(TraceTable::checks),
+              Stream.of(new NoticeMakerCheck(), new NoticeLotCheck(), new NoticeDayCheck()))
+          .<GateCheck>flatMap(some -> some)
+          .toList();
 
   private SlipGate() {}
 
@@ -70,6 +75,9 @@ public final class SlipGate {
       }
       if (StandardTables.underlie(rules)) {
         OF_AUDITS.forEach(check -> run(check, write, passed, notes));
+        if (TraceTable.areStandardIn(rules)) {
+          OF_TRACES.forEach(check -> run(check, write, passed, notes));
+        }
       }
     }
   }

@@ -29,29 +29,32 @@ public final class StandardTables {
 
   static final String WAIVER = "waiver";
 
+  static final String LOT_INPUT = "lot_input";
+  static final String SHIPMENT = "shipment";
+  static final String NOTICE = "notice";
+  static final String DECLARATION = "declaration";
+  static final String RESTRICTED = "restricted";
+
   /** The checks read these by their places. A member may rename them, or add more. */
   private static final Map<String, List<String>> COLUMNS =
-      Map.of(
-          PART,
-          List.of("id"),
-          PRODUCT,
-          List.of("id"),
-          BOM,
-          List.of("assembly", "part", "supplier", "quantity"),
-          CERTIFICATE,
-          List.of("part", "standard", "expires"),
-          SITE_CERTIFICATE,
-          List.of("holder", "standard", "number", "issuer", "issued", "expires"),
-          REVOKED,
-          List.of("part", "standard", "day"),
-          OUTSIDE,
-          List.of("supplier"),
-          WAIVER,
-          List.of("part", "maker"),
-          Coverage.CERTIFICATE_OF,
-          List.of("part", "standard", "from", "until"),
-          Coverage.VOUCHED_FOR,
-          List.of("part", "supplier", "standard", "from", "until"));
+      Map.ofEntries(
+          Map.entry(PART, List.of("id")),
+          Map.entry(PRODUCT, List.of("id")),
+          Map.entry(BOM, List.of("assembly", "part", "supplier", "quantity")),
+          Map.entry(CERTIFICATE, List.of("part", "standard", "expires")),
+          Map.entry(
+              SITE_CERTIFICATE,
+              List.of("holder", "standard", "number", "issuer", "issued", "expires")),
+          Map.entry(REVOKED, List.of("part", "standard", "day")),
+          Map.entry(OUTSIDE, List.of("supplier")),
+          Map.entry(WAIVER, List.of("part", "maker")),
+          Map.entry(Coverage.CERTIFICATE_OF, List.of("part", "standard", "from", "until")),
+          Map.entry(Coverage.VOUCHED_FOR, List.of("part", "supplier", "standard", "from", "until")),
+          Map.entry(LOT_INPUT, List.of("part", "lot", "input", "maker", "input_lot")),
+          Map.entry(SHIPMENT, List.of("part", "lot")),
+          Map.entry(NOTICE, List.of("id", "part", "maker", "lot", "kind", "day")),
+          Map.entry(DECLARATION, List.of("part", "maker", "topic", "value")),
+          Map.entry(RESTRICTED, List.of("topic", "value")));
 
   private StandardTables() {}
 

@@ -1,11 +1,15 @@
 package org.peerlog.supply.gate;
 
 import static org.peerlog.supply.gate.StandardTables.BOM;
+import static org.peerlog.supply.gate.StandardTables.LOT_INPUT;
 import static org.peerlog.supply.gate.StandardTables.OUTSIDE;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
@@ -13,7 +17,10 @@ import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.peer.store.load.StagedRow;
 import org.peerlog.supply.feed.MemberNames;
 
-/** Warns of a supplier that is neither a member nor in {@code outside}. */
+/**
+ * Warns of a supplier in a bill, or the maker of an input, that is neither a member nor in {@code
+ * outside}.
+ */
 final class UnknownSupplierCheck implements GateCheck {
   @Override
   public List<String> tables() {
@@ -31,6 +38,21 @@ final class UnknownSupplierCheck implements GateCheck {
         };
     for (RowCursor lines = write.staged.added(BOM); lines.next(); ) {
       add.accept(lines.row()[2], lines.origin());
+    }
+    if (TraceTable.areStandardIn(write.after.rules())
+        && StandardTables.fits(write.after.rules(), LOT_INPUT)) {
+      // Old lots go on naming a supplier that has left the bills.
+      boolean losesNonMembers = write.staged.removed(OUTSIDE).next();
+      Set<Value> makers = new HashSet<>();
+      RowCursor inputs =
+          losesNonMembers ? write.after.all(LOT_INPUT) : write.staged.added(LOT_INPUT);
+      while (inputs.next()) {
+        Value maker = inputs.row()[3];
+        if (makers.add(maker)) {
+          Fuel.spend(1, RowMemory.bytesOf(new Value[] {maker}));
+          add.accept(maker, inputs.origin());
+        }
+      }
     }
     if (write.request.isDryRun()) {
       write.after.names(BOM, 2).search(_ -> true, supplier -> add.accept(supplier, null));

@@ -158,7 +158,8 @@ class RandomTracesTest {
   private static void store(Map<String, Map<String, Set<List<String>>>> facts) throws IOException {
     for (String member : MEMBERS) {
       var changes = new Changes().allowWithdrawals();
-      List.of(Check.ASSEMBLIES, Check.OUTSIDE, Check.REVOCATIONS).forEach(changes::skip);
+      List.of(Check.NAMES, Check.ASSEMBLIES, Check.OUTSIDE, Check.REVOCATIONS)
+          .forEach(changes::skip);
       stored.getOrDefault(member, Map.of()).forEach(changes::removeAll);
       facts.getOrDefault(member, Map.of()).forEach(changes::addAll);
       cluster.owner(member).write(changes);

@@ -27,12 +27,14 @@ public final class PrefixSearch {
   private static final int PAGES_FOR_A_FACT = 128;
   private static final int FIRST_BEYOND_ASCII = 0x80;
 
+  private final Value[] fixed;
   private final Predicate<String> mayBegin;
   private final Consumer<Value> action;
   private @Nullable Value last;
   private boolean hasLastPassed;
 
-  private PrefixSearch(Predicate<String> mayBegin, Consumer<Value> action) {
+  private PrefixSearch(Value[] fixed, Predicate<String> mayBegin, Consumer<Value> action) {
+    this.fixed = fixed;
     this.mayBegin = mayBegin;
     this.action = action;
   }
@@ -44,19 +46,37 @@ public final class PrefixSearch {
       Predicate<String> mayBegin,
       Runnable pause,
       Consumer<Value> action) {
-    var search = new PrefixSearch(mayBegin, action);
-    byte[] from = null;
+    forEach(facts, index, Value.NONE, mayBegin, pause, action);
+  }
+
+  /** Searches the column after some fixed values, among the facts that begin with those. */
+  static void forEach(
+      Snapshot facts,
+      Index index,
+      Value[] fixed,
+      Predicate<String> mayBegin,
+      Runnable pause,
+      Consumer<Value> action) {
+    var search = new PrefixSearch(fixed, mayBegin, action);
+    byte[] from = fixed.length == 0 ? null : SortKeys.of(fixed, 0);
     for (long pages = 0; pages == 0 || from != null; pages++) {
       pause.run();
       int most = Math.clamp(pages / PAGES_FOR_A_FACT, FEWEST_FACTS, MOST_FACTS);
       SortedPage page = facts.readSorted(index, from, most);
-      page.facts().forEach(fact -> search.offer(leadOf(fact)));
-      from = page.resume() instanceof byte[] next ? search.seekFrom(next) : null;
+      page.facts().stream().filter(search::isWithin).map(search::leadOf).forEach(search::offer);
+      from =
+          page.resume() instanceof byte[] next && search.isWithin(next)
+              ? search.seekFrom(next)
+              : null;
     }
   }
 
-  private static Value leadOf(byte[] key) {
-    return SortKeys.row(key, 1)[0];
+  private boolean isWithin(byte[] key) {
+    return Arrays.equals(SortKeys.row(key, fixed.length), fixed);
+  }
+
+  private Value leadOf(byte[] key) {
+    return SortKeys.row(key, fixed.length + 1)[fixed.length];
   }
 
   private void offer(Value value) {
@@ -83,7 +103,9 @@ public final class PrefixSearch {
     } else {
       skipFailingPrefix(name, target);
     }
-    return SortKeys.of(new Value[] {new Text(target)}, 0);
+    Value[] next = Arrays.copyOf(fixed, fixed.length + 1);
+    next[fixed.length] = new Text(target);
+    return SortKeys.of(next, 0);
   }
 
   /** Raises a name's bytes to the least of that length that could pass. */

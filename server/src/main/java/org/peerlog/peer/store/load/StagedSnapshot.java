@@ -2,6 +2,7 @@ package org.peerlog.peer.store.load;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Declaration;
@@ -80,10 +82,24 @@ public final class StagedSnapshot implements Snapshot {
   /** The first row with that value in a column that passes a test, if there is one. */
   public @Nullable StagedRow find(
       String relation, int column, Value value, Predicate<StagedRow> test) {
+    return find(relation, List.of(column), new Value[] {value}, false, test);
+  }
+
+  /**
+   * As the other, by the values of the first of some columns.
+   *
+   * @param isDistinct whether one row for each value of the next column will do
+   */
+  public @Nullable StagedRow find(
+      String relation,
+      List<Integer> columns,
+      Value[] key,
+      boolean isDistinct,
+      Predicate<StagedRow> test) {
     if (!(FactRows.declaration(program, relation) instanceof Declaration declared)) {
       return null;
     }
-    Rows some = overlay(ledBy(column, relation, declared)).read(new Value[] {value}, false);
+    Rows some = overlay(ledBy(columns, relation, declared)).read(key, isDistinct);
     while (true) {
       for (StagedRow row : some.rows) {
         if (test.test(row)) {
@@ -109,7 +125,7 @@ public final class StagedSnapshot implements Snapshot {
     }
     RowCursor unsearched = RowCursor.empty();
     RelationDifference changes = differences.get(relation);
-    if (inStore(ledBy(column, relation, declared)) instanceof Index index) {
+    if (inStore(ledBy(List.of(column), relation, declared)) instanceof Index index) {
       boolean losesRows = changes != null && changes.removed.count() > 0;
       PrefixSearch.forEach(
           stored,
@@ -134,6 +150,41 @@ public final class StagedSnapshot implements Snapshot {
     }
   }
 
+  /** As the other, in the last of some columns, among the rows with given values in the rest. */
+  public void search(
+      String relation,
+      List<Integer> columns,
+      Value[] key,
+      Predicate<String> mayBegin,
+      Consumer<Value> action) {
+    if (!(FactRows.declaration(program, relation) instanceof Declaration declared)) {
+      return;
+    }
+    Overlay overlay = overlay(ledBy(columns, relation, declared));
+    if (overlay.inStore != null) {
+      Value[] longer = Arrays.copyOf(key, key.length + 1);
+      PrefixSearch.forEach(
+          stored,
+          overlay.inStore,
+          key,
+          mayBegin,
+          space::pause,
+          value -> {
+            longer[key.length] = value;
+            if (find(relation, columns, longer, false, _ -> true) != null) {
+              action.accept(value);
+            }
+          });
+    }
+    Rows added = overlay.added(prefixOf(key), null, new Rows(List.of(), null));
+    for (; added != null; added = added.rest == null ? null : added.rest.get()) {
+      added.rows.stream()
+          .map(each -> each.row()[columns.getLast()])
+          .filter(value -> mayBegin.test(value.toString()))
+          .forEach(action);
+    }
+  }
+
   /** The same index of the stored facts, if they have one. */
   private @Nullable Index inStore(Index index) {
     return FactRows.declaration(stored.program(), index.relation()) instanceof Declaration then
@@ -145,15 +196,14 @@ public final class StagedSnapshot implements Snapshot {
         : null;
   }
 
-  private static Index ledBy(int column, String relation, Declaration declared) {
+  private static Index ledBy(List<Integer> first, String relation, Declaration declared) {
     for (Index index : declared.indexes()) {
-      if (index.columns().getFirst() == column) {
+      if (Collections.indexOfSubList(index.columns(), first) == 0) {
         return index;
       }
     }
     IntStream all = IntStream.range(0, declared.columns().size());
-    return new Index(
-        -1, relation, IntStream.concat(IntStream.of(column), all).distinct().boxed().toList());
+    return new Index(-1, relation, Stream.concat(first.stream(), all.boxed()).distinct().toList());
   }
 
   @Override

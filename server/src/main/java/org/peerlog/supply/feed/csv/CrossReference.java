@@ -205,6 +205,15 @@ final class CrossReference {
     return number;
   }
 
+  /** As {@link #numberAt}, where our own name may stand for the non-member that we buy it from. */
+  Value numberAtMakerOrBuyer(Value name, Value part) {
+    return name.equals(self) ? ownNumberOrAtSelf(part) : numberAt(name, part);
+  }
+
+  private Value ownNumberOrAtSelf(Value part) {
+    return listed(self, part).isEmpty() ? ownNumber(part) : numberAt(self, part);
+  }
+
   /**
    * Notes the number under which a part's bill or revocation is stored, which must be that of its
    * uses.

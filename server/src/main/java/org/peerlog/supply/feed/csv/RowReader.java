@@ -213,6 +213,18 @@ final class RowReader {
   }
 
   /**
+   * For a row that {@link #isLeftOut}: whether it is a declaration, expired or not, whose part
+   * could fall to the part {@code *}.
+   */
+  boolean mayHideADeclaration() {
+    return sheet.hasContract()
+        && sheet.relation().equals("declaration")
+        && comingStart == null
+        && notWithdrawn.entrySet().stream()
+            .noneMatch(listed -> listed.getValue().contains(csv.value(listed.getKey())));
+  }
+
+  /**
    * A register may give the day of a revocation as the last day, so an expiry does not outweigh
    * that word.
    */

@@ -55,6 +55,11 @@ record Sheet(
         && (hasApprovals() || List.of("part", "raw", "outside", "standard").contains(relation));
   }
 
+  /** Whether a row may name a non-member's part as the peer's own. */
+  boolean mayNameBuyerAsMaker() {
+    return hasContract && List.of("notice", "declaration", "lot_input").contains(relation);
+  }
+
   /** The column with an approval's last day, or -1. */
   int lastDayColumn() {
     List<String> names = columns.stream().map(Column::name).toList();

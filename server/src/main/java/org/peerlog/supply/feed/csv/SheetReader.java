@@ -1,6 +1,7 @@
 package org.peerlog.supply.feed.csv;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.ast.Declaration.Column;
@@ -74,6 +76,9 @@ final class SheetReader {
 
   /** See {@link SectionOptions#LEFT_OUT}. */
   private final Set<String> leftOutCertificates = new TreeSet<>();
+
+  /** See {@link SectionOptions#LEFT_OUT_DECLARATIONS}. */
+  private final Set<String> leftOutDeclarations = new TreeSet<>();
 
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
@@ -137,6 +142,9 @@ final class SheetReader {
     if (!leftOutCertificates.isEmpty()) {
       sink.sendNames(SectionOptions.LEFT_OUT, leftOutCertificates);
     }
+    if (!leftOutDeclarations.isEmpty()) {
+      sink.sendNames(SectionOptions.LEFT_OUT_DECLARATIONS, leftOutDeclarations);
+    }
     if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
       for (Value number : unfinished.values()) {
         sink.endInside(number);
@@ -150,6 +158,8 @@ final class SheetReader {
       noteIfComing(() -> tables.number(values.valueOf(assembly)), reader.comingStart(), coming);
       if (reader.mayBeRevoked()) {
         noteLeftOutCertificate();
+      } else if (reader.mayHideADeclaration()) {
+        noteLeftOutDeclaration();
       }
       return;
     }
@@ -180,6 +190,16 @@ final class SheetReader {
             Identifiers.visible((standard < 0 ? name : values.valueOf(standard)).toString()),
             reader.lastDay() instanceof Date last ? last.toString() : "");
     Fuel.spend(0, leftOutCertificates.add(entry) ? ALIAS_BYTES + 2L * entry.length() : 0);
+  }
+
+  private void noteLeftOutDeclaration() {
+    int topic = sheet.columns().stream().map(Column::name).toList().indexOf("topic");
+    Value maker = tables.supplier(values.valueOf(supplier));
+    String entry =
+        Stream.of(numberAt(maker, values.valueOf(part)), maker, values.valueOf(topic))
+            .map(each -> Identifiers.visible(each.toString()).replaceAll("[\t\n]", " "))
+            .collect(joining("\n"));
+    Fuel.spend(0, leftOutDeclarations.add(entry) ? ALIAS_BYTES + 2L * entry.length() : 0);
   }
 
   /**
@@ -388,15 +408,14 @@ final class SheetReader {
       row[supplier] = tables.supplier(row[supplier]);
     }
     if (madePart >= 0) {
-      row[madePart] = tables.number(row[madePart]);
+      row[madePart] = tables.ownNumber(row[madePart]);
     }
     if (part >= 0) {
       Value written = row[part];
       if (source != null) {
         row[part] = source.number();
       } else {
-        row[part] =
-            supplier >= 0 ? tables.numberAt(row[supplier], written) : tables.ownNumber(written);
+        row[part] = supplier >= 0 ? numberAt(row[supplier], written) : tables.ownNumber(written);
       }
       if (placesParts
           && !written.equals(row[part])
@@ -419,6 +438,12 @@ final class SheetReader {
       divisors.accept(reader.line(), new Value[] {row[assembly], row[part], divisor});
     }
     return row;
+  }
+
+  private Value numberAt(Value name, Value written) {
+    return sheet.mayNameBuyerAsMaker()
+        ? tables.numberAtMakerOrBuyer(name, written)
+        : tables.numberAt(name, written);
   }
 
   private String unit() {
