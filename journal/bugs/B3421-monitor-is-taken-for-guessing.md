@@ -1,0 +1,26 @@
+# B3421: the monitor gets its own company denied for guessing
+
+- Status: open
+- Promises: P344, P112, P377
+- Tests: clients/monitor_is_taken_for_guessing.py
+- Kind: operations
+- Symptom: If a supplier adds over 5,000 non-members' parts to its bills between two runs, as an import of a software bill does, your monitor makes it deny your queries for a day, and its status accuses you of guessing. Findings that were mended that night are held as out of sight.
+- Workaround: Ask with forms for a day. Begin the monitor with a new folder to clear the held findings.
+
+## How it showed
+
+An independent test of the clients found it at 55954b78. It needs plain use, and one open finding at the customer.
+
+Smelt adds 6,500 bought parts to ECU, and Acme takes a failing SHIM out of CAR. CAR passes, and `?- status@smelt("PIN", Status).` is complete. Then Acme's monitor runs, and exits with 0. From then on that query is `denied`, and `peerlog status` at Smelt exits with 1: "acme has asked for 5,000 part numbers that you do not have … take that up with the member or the administrator".
+The digest does not resolve SHIM, and says nothing of the denial. It showed in 3 of 3 runs. With 4,500 parts the control passes.
+
+Every one of those numbers came from Smelt's own bill, in the portfolio of the same run. P344 says that such parts are neither counted nor refused.
+
+## Cause
+
+`FormerBills.withBills` asks `component@Maker(Part, …)` for each new part, in a plain query, at the maker's earlier version. `SweepGuard.charge` looks for the number in that earlier snapshot, where a new part is of course absent, and counts a miss.
+Once it is denied, `withBills` takes every further part for one that had a bill. So they count as lost bills, and hide the product's findings for as long as they have none.
+
+## A possible fix
+
+Count no miss for a number that the peer has at its latest version. Or let the monitor walk down from its products at the earlier versions, as B3420 needs. A `denied` there should be in the digest, and be asked again, and not be saved as a lost bill.
