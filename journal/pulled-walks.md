@@ -28,7 +28,8 @@ A caller can't know whether its callee's relation is exported to all, and `.expo
 |---|---|
 | The origin passes on the caller's name | Rejected by argument. The origin drops a second caller's repeat, whose denial would make the answer incomplete, so the verdict would depend on a race |
 | The callee refuses, and the caller is told to send it | The caller has forgotten the call by then |
-| **The callee refuses, and the query starts over with no walk** | Built. The origin remembers that peer for ten minutes, and its later walks have that peer's calls sent directly |
+| The callee refuses, and the query starts over with no walk | Built first. One small supplier so failed a large portfolio (B3124) |
+| **The callee refuses, and the next attempt repeats the calls that led to it** | Built. The origin remembers that peer for ten minutes, and its later walks have that peer's calls sent directly |
 
 ## Pulled or direct
 

@@ -290,7 +290,8 @@ class PulledWalkTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRowThatWasGivenByKeyMustComeAgainUnchangedOnceTheWalkIsGivenUp(boolean changes) {
-    Peers peers = consortium(RULES + ".export status. .export source to a, b.");
+    Peers peers = consortium(OPEN);
+    peers.tamper(RecordEntries.editing(C, entries -> garbled(entries.getFirst(), "peer")));
     peers.hold((_, to) -> to / 2 == C);
     Peers.Answer answer = peers.start(AUDIT, false, false);
     var keyed = new RejoinedRows(answer);

@@ -17,6 +17,7 @@ public record Missing(String peer, Reason reason, String detail) implements Comp
 
   private static final int LONGEST_NAME = 128;
   private static final int LONGEST_DETAIL = 1000;
+  private static final String HELD_UP = "it needs a call that failed according to node ";
 
   public Missing {
     peer = cutShort(peer, LONGEST_NAME);
@@ -34,6 +35,18 @@ public record Missing(String peer, Reason reason, String detail) implements Comp
   public static Missing unreachable(Peer peer) {
     return new Missing(
         peer.name().toString(), Reason.UNREACHABLE, "neither of its copies could be reached");
+  }
+
+  /**
+   * That peer's answers rest on a call that failed. A verdict has this only if no node has reported
+   * the failure itself.
+   */
+  public static Missing heldUp(String peer, String node) {
+    return new Missing(peer, Reason.EVALUATION_ERROR, HELD_UP + node + ", which did not say why");
+  }
+
+  public boolean isHeldUp() {
+    return reason == Reason.EVALUATION_ERROR && detail.startsWith(HELD_UP);
   }
 
   /** The same for entries that differ only in their detail. */

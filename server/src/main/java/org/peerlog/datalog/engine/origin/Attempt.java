@@ -76,6 +76,9 @@ final class Attempt implements AttemptWalk.Host {
   /** By node; see {@link Pinning#versionPins}. */
   private Int2ObjectMap<List<Message.Version>> pins = Int2ObjectMaps.emptyMap();
 
+  /** See {@link Missing#heldUp}. */
+  private @Nullable Missing firstHeldUp;
+
   private boolean hasHeardFromOthers;
   private boolean hasModeRefusal;
   private long nextId;
@@ -298,7 +301,7 @@ final class Attempt implements AttemptWalk.Host {
 
   /** Whether nothing is in flight, no negation or aggregate is undecided, and no call failed. */
   boolean isComplete() {
-    return isSettled() && !ledger.hasWaits() && missing.isEmpty();
+    return isSettled() && !ledger.hasWaits() && missing().isEmpty();
   }
 
   /** About how much of its time a new attempt would have to spend again. */
@@ -323,7 +326,16 @@ final class Attempt implements AttemptWalk.Host {
   }
 
   boolean isSettled() {
-    return isIdle() && !hasUntakenSubgoals() && !hasAbandonedWalk();
+    return isIdle() && !hasUntakenSubgoals() && !hasAbandonedWalk() && !hasNewRefusers();
+  }
+
+  /** Whether all that is left must be done by the true callers of peers that refused a visit. */
+  boolean awaitsTrueCallers() {
+    return hasNewRefusers() && isIdle() && !hasUntakenSubgoals();
+  }
+
+  private boolean hasNewRefusers() {
+    return walk != null && requireNonNull(subgoals).hasNewRefusers();
   }
 
   /** See {@link PulledWalk#isAbandoned}. */
@@ -340,7 +352,9 @@ final class Attempt implements AttemptWalk.Host {
   }
 
   List<Missing> missing() {
-    return missing.toList();
+    return missing.isEmpty() && firstHeldUp != null && isSettled()
+        ? List.of(firstHeldUp)
+        : missing.toList();
   }
 
   /** The members of whom a site has said that neither copy could be used. */
@@ -428,6 +442,10 @@ final class Attempt implements AttemptWalk.Host {
 
   private void fail(int sender, Missing failure) {
     Missing reported = blame.reported(failure, sender, route);
+    if (failure.isHeldUp()) {
+      firstHeldUp = firstHeldUp == null ? reported : firstHeldUp;
+      return;
+    }
     missing.add(reported);
     if (reported.isUnreachable()
         && context.directory().peer(Value.of(reported.peer())) instanceof Peer peer) {

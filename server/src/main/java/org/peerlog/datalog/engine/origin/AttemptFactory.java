@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
@@ -68,6 +69,8 @@ final class AttemptFactory {
     List<Message.Version> seen = shared.results().versionsToPin(directory);
     var pinning = Pinning.of(question, seen, !sawInconsistency, route, directory);
     long allowedMillis = question.waited().plus(question.timeLeft()).toMillis();
+    IntSet directPeers = subgoals == null ? IntSet.of() : subgoals.leaveRefusersToCallers();
+    int busyPercent = load.expectsLoad() ? 100 : context.load();
     var terms =
         new Terms(
             context.freshId() << Byte.SIZE | (attempts & 0xFF),
@@ -82,7 +85,8 @@ final class AttemptFactory {
             triedRoutes.hasAbandoned() || shared.results().hasCheckedVersions(),
             context
                 .pullPolicy()
-                .choose(load.expectsLoad() ? 100 : context.load(), directory.nodes().size(), now));
+                .choose(busyPercent, directory.nodes().size(), now)
+                .withDirect(directPeers));
     return new Next(new Attempt(context, shared, terms, subgoals), pinning);
   }
 
@@ -108,7 +112,7 @@ final class AttemptFactory {
               : new WalkSubgoals(shared.memory()));
       return true;
     }
-    return false;
+    return attempt.awaitsTrueCallers();
   }
 
   /** The listener has discarded its rows. */

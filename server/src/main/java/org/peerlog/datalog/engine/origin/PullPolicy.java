@@ -65,7 +65,7 @@ public final class PullPolicy {
             : Math.min((double) millis, roundTripMillis + DRIFT_MILLIS);
   }
 
-  /** A query has had to start over, which later ones are spared. */
+  /** A query has had to make another attempt, which later ones are spared. */
   void refusedOpenCall(int peer, long now) {
     directUntil.put(peer, now + REFUSAL_MEMORY_MILLIS);
   }

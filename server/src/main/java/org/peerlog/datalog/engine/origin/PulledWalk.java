@@ -33,8 +33,8 @@ final class PulledWalk {
 
   private static final int FREE_EXPANSION_BYTES = 1 << 20;
 
-  /** A place's number, and a record's end, in lists that double. */
-  private static final int PLACE_BYTES = 8;
+  /** A place's number, and a record's end and callees, in lists that double. */
+  private static final int PLACE_BYTES = 12;
 
   /** A call that had no record counts this much against its peer, and one that had counts 1 for. */
   private static final int TABLED_CALL_WEIGHT = 2;
@@ -42,6 +42,9 @@ final class PulledWalk {
   private static final int MOST_TABLED_WEIGHT = 4;
 
   private static final int NOT_ROUTED = Integer.MIN_VALUE;
+
+  /** A site does not say which subgoal made which call. */
+  private static final int ANY_CALLEE = -1;
 
   final WalkStart start;
   final byte[] shape;
@@ -70,6 +73,9 @@ final class PulledWalk {
 
   /** For each of its records, the place after that record's last call. */
   private final IntArrayList endsOfCalls = new IntArrayList();
+
+  /** For each of its records, see {@link WalkSubgoals#noteCallees}. */
+  private final IntArrayList calleeBits = new IntArrayList();
 
   private int reservedPlaces;
 
@@ -129,7 +135,7 @@ final class PulledWalk {
     isAbandoned = isOfOtherShape;
   }
 
-  /** Whether the query must start over without a walk, since some call has to go by its caller. */
+  /** Whether the query must start over without a walk. */
   boolean isAbandoned() {
     return isAbandoned;
   }
@@ -308,6 +314,7 @@ final class PulledWalk {
   private void findPlaces(int sender, SentCalls asked, Row records) {
     places.clear();
     endsOfCalls.clear();
+    calleeBits.clear();
     for (int place = 0; place < asked.size(); place++) {
       places.add(asked.number(place));
     }
@@ -317,14 +324,17 @@ final class PulledWalk {
       if (entry.place() >= end) {
         throw new MalformedException("a record of a call that was never made");
       }
+      int bits = 0;
       while (entry.nextCall() && findNodeOrAbandon(entry.callee(), sender)) {
         if (++end > reservedPlaces) {
           memory.reserve(PLACE_BYTES * (2L * end - reservedPlaces));
           reservedPlaces = 2 * end;
         }
         subgoals.number(entry.callee(), entry.binding(), places);
+        bits |= WalkSubgoals.bitOf(entry.callee());
       }
       endsOfCalls.add(end);
+      calleeBits.add(bits);
     }
     subgoals.finishNumbering(places);
   }
@@ -343,6 +353,7 @@ final class PulledWalk {
       }
       if (hasEntry && entry.place() == place) {
         int firstCall = record == 0 ? asked.size() : endsOfCalls.getInt(record - 1);
+        subgoals.noteCallees(number, calleeBits.getInt(record));
         takeRecord(sender, number, parts, entry, firstCall, endsOfCalls.getInt(record++));
         hasEntry = entry.next();
       }
@@ -391,6 +402,9 @@ final class PulledWalk {
     if (nodes[entry.peer()] == sender) {
       if (entry.has(WalkEntry.REFUSED)) {
         refuse(number);
+      }
+      if (entry.has(WalkEntry.CALLED)) {
+        subgoals.noteCallees(number, ANY_CALLEE);
       }
       enter(number, done, entry.answers(), 0, 0);
       if (entry.has(WalkEntry.KEPT)) {
@@ -444,7 +458,7 @@ final class PulledWalk {
   }
 
   private void refuse(int number) {
-    isAbandoned = true;
+    isAbandoned |= !subgoals.refuse(number);
     listener.refused(requireNonNull(directory.peer(subgoals.peerOf(number))));
   }
 

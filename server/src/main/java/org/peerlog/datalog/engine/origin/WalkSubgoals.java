@@ -3,7 +3,9 @@ package org.peerlog.datalog.engine.origin;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.datalog.value.Invariants.check;
 
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -48,6 +50,15 @@ final class WalkSubgoals {
   /** By number, its peer and its state. */
   private final Ints states;
 
+  /** By number, the {@link #bitOf} each peer that its call may have led to. */
+  private final Ints callees;
+
+  /** The peers that have refused a visit, which only their true callers now call. */
+  private final IntSet directPeers = new IntAVLTreeSet();
+
+  /** Those that have refused one in this attempt. */
+  private final IntSet newRefusers = new IntAVLTreeSet();
+
   private final RowBatch unnumbered = new RowBatch();
   private final int[] peersOfUnnumbered = new int[RowBatch.SIZE];
   private final ByteWriter encoded = new ByteWriter(0);
@@ -64,6 +75,58 @@ final class WalkSubgoals {
 
   WalkSubgoals(MemoryAccount memory) {
     states = new Ints(memory);
+    callees = new Ints(memory);
+  }
+
+  /** Peers share bits, which only makes some calls be repeated needlessly. */
+  static int bitOf(int peer) {
+    return 1 << (peer % Integer.SIZE);
+  }
+
+  void noteCallees(int number, int bits) {
+    if (bits != 0) {
+      callees.set(number, callees.get(number) | bits);
+    }
+  }
+
+  /**
+   * That subgoal's peer takes no visits. The rest of the walk goes on, so that one more attempt
+   * does for all such peers. Returns false if that peer was left to its callers already.
+   */
+  boolean refuse(int number) {
+    var _ = take(number, BOTH);
+    newRefusers.add(peerOf(number));
+    return !directPeers.contains(peerOf(number));
+  }
+
+  boolean hasNewRefusers() {
+    return !newRefusers.isEmpty();
+  }
+
+  /**
+   * Between attempts: forgets the subgoals of the peers that have refused, and undoes the calls
+   * that led to them. All else that is done stays so.
+   *
+   * @return the peers that the next attempt must leave to their true callers
+   */
+  IntSet leaveRefusersToCallers() {
+    if (hasNewRefusers()) {
+      int bits = newRefusers.intStream().map(WalkSubgoals::bitOf).reduce(0, (a, b) -> a | b);
+      forEach(number -> isWanted(number, BOTH), number -> undoIfRefused(number, bits));
+      directPeers.addAll(newRefusers);
+      newRefusers.clear();
+    }
+    return directPeers;
+  }
+
+  private void undoIfRefused(int number, int refusersBits) {
+    int state = states.get(number);
+    if (newRefusers.contains(peerOf(number)) && !isDone(number, BOTH)) {
+      unanswered -= Integer.bitCount(state & WalkEntry.OFFER);
+      set(number, state & ~STATE_MASK);
+    } else if ((callees.get(number) & refusersBits) != 0) {
+      set(number, state & ~(WalkEntry.CALL << DONE_SHIFT | WalkEntry.CALL << TAKEN_SHIFT));
+    }
   }
 
   /**

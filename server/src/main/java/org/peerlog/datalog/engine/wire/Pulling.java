@@ -29,6 +29,15 @@ public record Pulling(boolean isDirect, boolean areHopsCheap, IntSet directPeers
   /** Only thin chains go directly. */
   public static final Pulling USUAL = new Pulling(false, false, IntSet.of());
 
+  public Pulling withDirect(IntSet morePeers) {
+    if (directPeers.containsAll(morePeers)) {
+      return this;
+    }
+    IntSet all = new IntAVLTreeSet(directPeers);
+    all.addAll(morePeers);
+    return new Pulling(isDirect, areHopsCheap, all);
+  }
+
   /** With how many of a site's first reports all its batches go straight to their callees. */
   public int directReports(int nodes) {
     if (!isDirect) {
