@@ -12,7 +12,7 @@ A call under a negation goes one **level** deeper, and tables are kept by level.
 outstanding, waiting or missing. Three details are easy to get wrong:
 
 - A release covers only the waits that were reported by then. A later one's subquery may still be on its way.
-- After a failure, the levels above it are never released. So an unreachable or private relation is never taken to be empty.
+- A wait that [rests on a failure](failures-travel-as-answers.md) is never decided. So an unreachable or private relation is never taken to be empty.
 - Each call carries opaque names of the relations negated above it. A relation that finds its own name is `not_stratified`. We first
   gave a negation inside an aggregate the same name as the aggregate, and so refused a sound query (cb91aba).
 

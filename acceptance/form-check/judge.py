@@ -85,12 +85,7 @@ def faults_without_certifier(model: Model, request: Json, answer: Json) -> list[
 
 
 def differences(answer: Json, fresh: Json) -> list[str]:
-    """Kept tables change no row, version or verdict.
-
-    A maker's calls to its certifier wait in batches, so even two fresh answers differ in what a silent one held up.
-    """
-    if any(each["peer"] == CERTIFIER for each in answer["missing"]):
-        answer = answer | {name: fresh[name] for name in ("rows", "findings", "accepted") if name in fresh}
+    """Kept tables change no row, version or verdict."""
     found = difference("beside a fresh one, the rows", map(str, answer["rows"]), map(str, fresh["rows"]))
     found += difference(
         "beside a fresh one, missing",

@@ -1,10 +1,8 @@
 # B3005: one silent certifier spoils products that do not need it
 
-- Status: open
+- Status: mended
 - Promises: P230, P337, P409
-- Tests: forms/silent_certifier_spoils_products_that_do_not_need_it.py
-- Kind: answer
-- Symptom: One silent certifier spoils products that do not need it.
+- Tests: FailedCallsTest, forms/silent_certifier_spoils_products_that_do_not_need_it.py
 
 ## How it showed
 
@@ -14,3 +12,7 @@ An independent test of the query core and the forms found it at 55954b78. The ca
   In place of the long bill, a maker's own rule for `source` does it, or a second, healthy certifier that exports with `to`. A bill of 500 lines does not.
 - Cause: `Ledger.takeReleases` releases nothing while `deepestFailure` is below the deepest wait. So one failed call under an aggregate withholds every aggregate in tables, at every peer.
 - Fix: send a failure to the waits that rest on it, and release the others.
+
+## Fix
+
+[A failure travels to its callers as an answer does](../failures-travel-as-answers.md), and holds up only the waits that it reaches. `FailedCallsTest` fails without that.

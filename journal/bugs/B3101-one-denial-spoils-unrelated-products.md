@@ -1,10 +1,8 @@
 # B3101: one supplier's denial makes products that do not use it `unknown`
 
-- Status: open
+- Status: mended
 - Promises: P230, P242
-- Tests: forms/one_denial_spoils_unrelated_products.py
-- Kind: answer
-- Symptom: One supplier's denial makes products that do not use it `unknown`.
+- Tests: FailedCallsTest, forms/one_denial_spoils_unrelated_products.py
 
 ## How it showed
 
@@ -19,3 +17,7 @@ An independent record of clients' requests under faults found it at 55954b78. Th
   The counts for Rivet's sparse dossier are such waits, and so are Acme's own dossiers, which are aggregates over a call to the certifier. They never get a value, so `ProductWaits` takes those parts for awaited, and names every missing peer. This is from reading the code.
 - **Fix:** let a failure hold up only the waits that rest on it. Sites away from the origin already ask their own callees (`Inquiries`); the origin's site could do the same once a failure blocks a release.
 - **Seen:** in every run of the case, and 18 times in the records.
+
+## Fix
+
+[A failure travels to its callers as an answer does](../failures-travel-as-answers.md), and holds up only the waits that it reaches. `FailedCallsTest` fails without that.

@@ -165,6 +165,9 @@ final class Calls {
     public void complete(long inbox, long tag) {}
 
     @Override
+    public void failed(long inbox, long tag) {}
+
+    @Override
     public void inquiry(Inquiry inquiry) {}
 
     @Override

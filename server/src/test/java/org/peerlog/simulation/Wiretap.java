@@ -336,6 +336,9 @@ final class Wiretap {
     public void complete(long inbox, long tag) {}
 
     @Override
+    public void failed(long inbox, long tag) {}
+
+    @Override
     public void inquiry(Inquiry inquiry) {}
 
     @Override

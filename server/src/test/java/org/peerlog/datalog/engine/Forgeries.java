@@ -85,6 +85,9 @@ public final class Forgeries {
           public void complete(long inbox, long tag) {}
 
           @Override
+          public void failed(long inbox, long tag) {}
+
+          @Override
           public void hint(CallHeader header, long tag, Row path) {}
 
           @Override

@@ -59,6 +59,7 @@ final class BatchReceiver implements Batch {
     }
     if (router.charges.refusal(header, caller, callee, binding) instanceof Missing refusal) {
       router.fail(header.level(), refusal);
+      router.failed(header.address(), tag);
     } else {
       add(limitEvidence(header, callerId), caller, callee, tag, binding);
       // A walk's hints come with its visits.
@@ -152,6 +153,8 @@ final class BatchReceiver implements Batch {
     if (router.subqueries.ofCall(header, caller, callee) instanceof Subquery subquery) {
       subquery.countRequest();
       subquery.add(tag, binding);
+    } else {
+      router.failed(header.address(), tag);
     }
     tables.agenda().workFor(before);
   }
@@ -180,6 +183,14 @@ final class BatchReceiver implements Batch {
   @Override
   public void complete(long inbox, long tag) {
     inboxes.complete(sender, inbox, tag);
+  }
+
+  @Override
+  public void failed(long inbox, long tag) {
+    if (this != router.local) {
+      router.failures.heard(sender, inboxes.ownerOf(inbox));
+    }
+    inboxes.failed(inbox, tag);
   }
 
   @Override

@@ -58,6 +58,7 @@ final class CallRouter implements Router {
   final Charges charges;
   final BindingMeter meter;
   final WalkTables walks;
+  final FailedCalls failures;
 
   /** By node. */
   IntUnaryOperator wireVersions = _ -> 0;
@@ -91,9 +92,10 @@ final class CallRouter implements Router {
     this.peers = peers;
     lastCallee = query.origin().id();
     tables = tablesOf.apply(this);
+    failures = new FailedCalls(this);
     inboxes = new Inboxes(parts.siteId(), tables.agenda());
     local = new BatchReceiver(this, node);
-    subqueries = new Subqueries(tables, query, peers, route.originNode());
+    subqueries = new Subqueries(tables, query, peers, failures, route.originNode());
     consults = new Consults(parts, peers, tables);
     walks = new WalkTables(attempt, this);
     meter = attempt.context.meters().open(query.origin(), tables.memory());
@@ -147,8 +149,10 @@ final class CallRouter implements Router {
     if (!(calleeOf(arguments) instanceof Peer to)) {
       String name = arguments.peerName().reader().getValue().toString();
       fail(level, Exports.unknownPeer(caller.peer(), caller.plan(), callee.goal(), name));
+      failed(header.address(), tag);
     } else if (!call(caller, callee, header, to, tag, arguments.binding())) {
       fail(level, Missing.unreachable(to));
+      failed(header.address(), tag);
     }
   }
 
@@ -232,7 +236,12 @@ final class CallRouter implements Router {
 
   @Override
   public void fail(int level, Missing missing) {
-    outbox.fail(level, missing);
+    outbox.fail(failures.reportedLevel(level), missing);
+  }
+
+  @Override
+  public void failed(ReturnAddress address, long tag) {
+    failures.tell(address, tag);
   }
 
   private @Nullable Peer calleeOf(Arguments arguments) {
@@ -267,6 +276,8 @@ final class CallRouter implements Router {
         subquery.countRequest();
       }
       subquery.add(tag, row);
+    } else {
+      failed(header.address(), tag);
     }
     return true;
   }

@@ -41,7 +41,7 @@ final class Charges {
     boolean isOffer = header.kind() == CallHeader.Kind.OFFER;
     if ((isOffer && caller.id() != origin.id())
         || header.kind() == CallHeader.Kind.OFFER_AND_FORWARD
-        || !(peers.open(callee, header.level()) instanceof PeerTables at)
+        || !(peers.open(callee, 0) instanceof PeerTables at)
         || !meter.charges(at.peer().snapshot(), header.goal())) {
       return null;
     }

@@ -208,7 +208,7 @@ final class Consults {
   }
 
   private @Nullable Row answer(Row goal, int caller, int callee, Row binding) {
-    if (!(peers.open(callee, LEVEL) instanceof PeerTables at)) {
+    if (!(peers.open(callee, 0) instanceof PeerTables at)) {
       return null;
     }
     Agenda.Share before = agenda.workFor(callee);

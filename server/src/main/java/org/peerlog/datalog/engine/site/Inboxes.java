@@ -65,6 +65,17 @@ final class Inboxes {
     agenda.workFor(before);
   }
 
+  void failed(long inbox, long tag) {
+    Agenda.Share before = workForOwnerOf(inbox);
+    agenda.spend(1);
+    inbox(inbox).failed(tag);
+    agenda.workFor(before);
+  }
+
+  int ownerOf(long inbox) {
+    return inboxOwners.get(numberOf(inbox)).peer();
+  }
+
   private Inbox inboxFor(long inbox, Row answer) {
     Inbox target = inbox(inbox);
     target.check(answer);

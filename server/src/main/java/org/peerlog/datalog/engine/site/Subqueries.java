@@ -23,6 +23,7 @@ import org.peerlog.datalog.plan.Plan;
  * Finds the subquery for each call to a peer on this node. {@link Exports} says whether the call is
  * allowed, the {@link SubqueryFactory} says how it is answered, and this class remembers the
  * outcome for the call's later bindings. A refused call gets null, and the origin gets the reason.
+ * Each of its bindings must then be told that it has failed.
  *
  * <p>Invariant: every subquery comes from here, after {@link Exports} has allowed its call. One is
  * reused for another caller only if the relation is public.
@@ -46,13 +47,20 @@ final class Subqueries {
   private final TableContext tables;
   private final QueryContext query;
   private final LocalPeers peers;
+  private final FailedCalls failures;
   private final SubqueryFactory factory;
   private final Long2ObjectMap<Subquery> known = new Long2ObjectOpenHashMap<>(4);
 
-  Subqueries(TableContext tables, QueryContext query, LocalPeers peers, int originNode) {
+  Subqueries(
+      TableContext tables,
+      QueryContext query,
+      LocalPeers peers,
+      FailedCalls failures,
+      int originNode) {
     this.tables = tables;
     this.query = query;
     this.peers = peers;
+    this.failures = failures;
     this.factory = new SubqueryFactory(tables, new AnswerPrivacy(query, tables.node(), originNode));
   }
 
@@ -62,7 +70,7 @@ final class Subqueries {
     if (known.get(key) instanceof Subquery subquery) {
       return subquery;
     }
-    if (!(peers.open(callee, header.level()) instanceof PeerTables at)) {
+    if (!(peers.open(callee, failures.reportedLevel(header.level())) instanceof PeerTables at)) {
       return null;
     }
     return unlessTooCostly(at, header, () -> create(key, at, header, caller));

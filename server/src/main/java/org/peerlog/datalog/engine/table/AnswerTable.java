@@ -50,7 +50,7 @@ public final class AnswerTable extends GoalTable {
             : replayAll(contents, known, caller);
       }
     }
-    if (!(expand(binding, hash) instanceof Expansion expansion)) {
+    if (!(expand(binding, hash, caller) instanceof Expansion expansion)) {
       return Outcome.OPEN;
     }
     if (isNotWorthKeeping(expansion)) {
@@ -129,9 +129,18 @@ public final class AnswerTable extends GoalTable {
       }
     }
 
+    @Override
+    void tellOfFailure() {
+      context.agenda.spend(subscribers.size());
+      subscribers.forEach(Subgoal::fail);
+    }
+
     Outcome subscribe(Subgoal subscriber) {
       context.memory.reserve(SUBSCRIPTION_BYTES);
       subscribers.add(subscriber);
+      if (hasFailed()) {
+        subscriber.fail();
+      }
       var _ = replayAll(table, binding, subscriber);
       return Outcome.OPEN;
     }

@@ -31,7 +31,8 @@ import org.peerlog.datalog.value.Value;
  * A negation or an aggregate. Its call goes one level deeper.
  *
  * <p>Invariant: a frame goes on only once its seed is known to be complete, from the callee or by a
- * release. "Not approved" never means "the approver has not answered yet".
+ * release, and not to rest on a call that failed. "Not approved" never means "the approver has not
+ * answered".
  */
 final class AwaitTable extends CallTable {
   /** A seed's wait, and its outcome. */
@@ -44,6 +45,12 @@ final class AwaitTable extends CallTable {
   private final @Nullable Outcome refuted;
   private final Chains answersBySeed;
   private final BitSet decided = new BitSet();
+
+  /**
+   * Those of the decided seeds that have failed. One that an answer refutes is never among them.
+   */
+  private final BitSet undecidable = new BitSet(0);
+
   private final IntConsumer release = this::complete;
 
   /** By seed. Null until the seed is decided, and afterwards too if its frames do not go on. */
@@ -85,14 +92,16 @@ final class AwaitTable extends CallTable {
   @Override
   void park(Subgoal subgoal, Arguments arguments, Row frame) {
     if (header == null) {
-      caller.fail(
+      caller.report(
           Missing.Reason.NOT_STRATIFIED,
           "a relation depends on its own negation or aggregate, by way of other peers");
+      subgoal.fail();
       return;
     }
     if (caller.level() == Codec.MAX_LEVEL) {
-      caller.fail(
+      caller.report(
           Missing.Reason.LIMIT, "negations are nested more than " + Codec.MAX_LEVEL + " deep");
+      subgoal.fail();
       return;
     }
     int added = addSeed(arguments);
@@ -103,6 +112,8 @@ final class AwaitTable extends CallTable {
       outcomes.add(null);
       context.waits.add(caller.level(), release, seed);
       send(header, seed, arguments);
+    } else if (undecidable.get(seed)) {
+      subgoal.fail();
     } else if (isNewFrame && outcomes.get(seed) instanceof Outcome outcome) {
       int newest = parked.newest(seed);
       parked.resumeLater(newest, parked.older(newest), outcome.point, outcome::value);
@@ -133,15 +144,23 @@ final class AwaitTable extends CallTable {
       return;
     }
     try {
-      if (fold == null) {
+      if (hasFailed(seed)) {
+        giveUp(seed);
+      } else if (fold == null) {
         conclude(seed, holds);
       } else if (folded(seed) instanceof Value result) {
         context.memory.reserve(result.mostEncodedBytes());
         conclude(seed, new Outcome(onward, Row.of(result)));
       }
     } catch (EvaluationException e) {
-      caller.fail(Missing.Reason.EVALUATION_ERROR, String.valueOf(e.getMessage()));
+      caller.report(Missing.Reason.EVALUATION_ERROR, String.valueOf(e.getMessage()));
+      giveUp(seed);
     }
+  }
+
+  private void giveUp(int seed) {
+    undecidable.set(seed);
+    parked.failLater(parked.newest(seed));
   }
 
   /** Returns whether this is news. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.Chains;
 import org.peerlog.datalog.engine.collection.RowSet;
@@ -31,6 +32,7 @@ final class CallGraph {
   private static final int LINK_BYTES = 12;
 
   private final Seeds seeds;
+  private final IntConsumer failedSeeds;
   private final boolean hasColumns;
   private final int level;
   private final Agenda agenda;
@@ -49,7 +51,10 @@ final class CallGraph {
     final int number;
     boolean fruitful;
 
-    /** Those that lead here, kept until this becomes fruitful. */
+    /** Whether it leads to a call that failed. */
+    boolean hasFailed;
+
+    /** Those that lead here. */
     final List<Vertex> parents = new ArrayList<>(0);
 
     final IntArrayList parentSeeds = new IntArrayList(0);
@@ -80,9 +85,17 @@ final class CallGraph {
 
   /**
    * @param hasColumns false if the call only asks whether there is an answer
+   * @param failedSeeds hears of each seed that leads to a call that failed
    */
-  CallGraph(Agenda agenda, MemoryAccount memory, int level, boolean hasColumns, Seeds seeds) {
+  CallGraph(
+      Agenda agenda,
+      MemoryAccount memory,
+      int level,
+      boolean hasColumns,
+      Seeds seeds,
+      IntConsumer failedSeeds) {
     this.seeds = seeds;
+    this.failedSeeds = failedSeeds;
     this.hasColumns = hasColumns;
     this.level = level;
     this.agenda = agenda;
@@ -93,11 +106,15 @@ final class CallGraph {
 
   void seed(int seed, long childTag) {
     Vertex child = vertex(childTag);
-    if (child.fruitful) {
-      arrive(seed, child);
-    } else {
+    if (keepsWayUp(child)) {
       memory.reserve(LINK_BYTES);
       child.parentSeeds.add(seed);
+    }
+    if (child.fruitful) {
+      arrive(seed, child);
+    }
+    if (child.hasFailed) {
+      failedSeeds.accept(seed);
     }
   }
 
@@ -105,11 +122,37 @@ final class CallGraph {
     Vertex parent = vertex(parentTag);
     Vertex child = vertex(childTag);
     memory.reserve(LINK_BYTES);
+    if (keepsWayUp(child)) {
+      child.parents.add(parent);
+    }
     if (child.fruitful) {
       link(parent, child);
       bearFruit(parent);
-    } else {
-      child.parents.add(parent);
+    }
+    if (child.hasFailed) {
+      fail(parent);
+    }
+  }
+
+  void failed(long tag) {
+    fail(vertex(tag));
+  }
+
+  /** Only below a wait need a failure be passed up. */
+  private boolean keepsWayUp(Vertex vertex) {
+    return !vertex.fruitful || level > 0;
+  }
+
+  /** Marks the vertex and all that lead to it, as {@link #bearFruit} does. */
+  private void fail(Vertex first) {
+    var marking = new ArrayDeque<Vertex>();
+    marking.add(first);
+    while (marking.poll() instanceof Vertex vertex) {
+      if (!vertex.hasFailed) {
+        vertex.hasFailed = true;
+        vertex.parentSeeds.forEach(failedSeeds);
+        marking.addAll(vertex.parents);
+      }
     }
   }
 
@@ -145,7 +188,6 @@ final class CallGraph {
         vertex.parentSeeds.forEach(seed -> arrive(seed, vertex));
         vertex.parents.forEach(parent -> link(parent, vertex));
         marking.addAll(vertex.parents);
-        vertex.parents.clear();
       }
     }
   }

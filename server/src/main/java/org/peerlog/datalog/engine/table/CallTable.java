@@ -1,6 +1,7 @@
 package org.peerlog.datalog.engine.table;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.engine.evaluation.Arguments;
@@ -34,6 +35,7 @@ abstract class CallTable implements Inbox {
 
   private final Target target;
   private final RowSet seeds;
+  private final BitSet failedSeeds = new BitSet(0);
   private final int width;
   private final int level;
   private @Nullable CallGraph graph;
@@ -65,6 +67,9 @@ abstract class CallTable implements Inbox {
   /** A seed has a new answer, which has this number in {@link #answers}. */
   abstract void answered(int seed, int answer);
 
+  /** A seed is newly known to rest on a call that failed. */
+  void seedFailed(int seed) {}
+
   @Override
   public final int width() {
     return width;
@@ -93,6 +98,26 @@ abstract class CallTable implements Inbox {
       graph().edge(parent, child);
     } else {
       graph().seed(seedOf(parent), child);
+    }
+  }
+
+  @Override
+  public final void failed(long tag) {
+    if (Tags.isVertex(tag)) {
+      graph().failed(tag);
+    } else {
+      failSeed(seedOf(tag));
+    }
+  }
+
+  final boolean hasFailed(int seed) {
+    return failedSeeds.get(seed);
+  }
+
+  final void failSeed(int seed) {
+    if (!hasFailed(seed)) {
+      failedSeeds.set(seed);
+      seedFailed(seed);
     }
   }
 
@@ -176,7 +201,9 @@ abstract class CallTable implements Inbox {
 
   private CallGraph graph() {
     if (graph == null) {
-      graph = new CallGraph(context.agenda, context.memory, level, width > 0, this::answerSeed);
+      graph =
+          new CallGraph(
+              context.agenda, context.memory, level, width > 0, this::answerSeed, this::failSeed);
     }
     return graph;
   }

@@ -23,8 +23,8 @@ record CallingGoal(TableContext context, Evaluator evaluator, LongList negated) 
     return negated.size();
   }
 
-  /** Runs some of the goal's rules. Null if its peer's are too costly, which is then reported. */
-  @Nullable Expansion unlessTooCostly(Supplier<Expansion> work) {
+  /** Runs some of a subgoal's rules. Null if its peer's are too costly, and it then fails. */
+  @Nullable Expansion unlessTooCostly(Subgoal subgoal, Supplier<Expansion> work) {
     if (evaluator.isQueryText()) {
       return work.get();
     }
@@ -36,10 +36,12 @@ record CallingGoal(TableContext context, Evaluator evaluator, LongList negated) 
       }
     }
     context.router.fail(level(), evaluator.peer().outOfFuel());
+    subgoal.fail();
     return null;
   }
 
-  void fail(Missing.Reason reason, String detail) {
+  /** Each subgoal that rests on this must then {@linkplain Subgoal#fail fail}. */
+  void report(Missing.Reason reason, String detail) {
     context.router.fail(level(), evaluator.peer().missing(reason, detail));
   }
 }

@@ -90,6 +90,9 @@ public class GoalTable implements Subgoal.Owner {
           public void answer(Row row) {
             context.router.row(row);
           }
+
+          @Override
+          void tellOfFailure() {} // The verdict says so.
         };
     apply(evaluator.expand(Row.EMPTY, evaluator.hash(Row.EMPTY)), body);
   }
@@ -100,7 +103,7 @@ public class GoalTable implements Subgoal.Owner {
    * @param hash see {@link Evaluator#hash}
    */
   Outcome evaluate(Row binding, long hash, Subgoal caller) {
-    if (!(expand(binding, hash) instanceof Expansion expansion)) {
+    if (!(expand(binding, hash, caller) instanceof Expansion expansion)) {
       return Outcome.OPEN;
     }
     apply(expansion, caller);
@@ -108,8 +111,8 @@ public class GoalTable implements Subgoal.Owner {
   }
 
   /** Null if the peer's rules are too costly, which is then reported. */
-  final @Nullable Expansion expand(Row binding, long hash) {
-    return goal.unlessTooCostly(() -> evaluator.expand(binding, hash));
+  final @Nullable Expansion expand(Row binding, long hash, Subgoal caller) {
+    return goal.unlessTooCostly(caller, () -> evaluator.expand(binding, hash));
   }
 
   @Override
@@ -118,8 +121,8 @@ public class GoalTable implements Subgoal.Owner {
     expansion.replay(subgoal);
     if (!expansion.isWhole()) {
       for (String error : expansion.errors()) {
-        context.router.fail(
-            level, evaluator.peer().missing(Missing.Reason.EVALUATION_ERROR, error));
+        goal.report(Missing.Reason.EVALUATION_ERROR, error);
+        subgoal.fail();
       }
       // The innermost loop comes first, and is resumed first, so that few are paused at once.
       for (Paused rest : expansion.paused().reversed()) {
@@ -128,7 +131,7 @@ public class GoalTable implements Subgoal.Owner {
         context.agenda.addFirst(
             level,
             () -> {
-              Expansion resumed = goal.unlessTooCostly(() -> evaluator.resume(rest));
+              Expansion resumed = goal.unlessTooCostly(subgoal, () -> evaluator.resume(rest));
               context.memory.release(bytes);
               if (resumed != null) {
                 apply(resumed, subgoal);

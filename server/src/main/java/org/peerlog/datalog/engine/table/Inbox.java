@@ -43,4 +43,7 @@ public interface Inbox {
   }
 
   default void complete(int sender, long tag) {}
+
+  /** This matters only below a negation or an aggregate. */
+  default void failed(long tag) {}
 }

@@ -39,12 +39,16 @@ final class JoinTable extends CallTable {
   /** Pairs are joined by seed, and where the call has probes, by those too. */
   private final RowSet probeKeys;
 
+  /** Null unless there are probes, and a failure here could hold up a wait. */
+  private final @Nullable Chains keysBySeed;
+
   JoinTable(CallingGoal caller, Branch branch, Step.Call step) {
     super(caller, step.target(), step.match().width(), caller.level());
     onward = new ResumePoint(branch.live(), step.match(), branch.next());
     probes = step.probes();
     answersByKey = new Chains(context.memory);
     probeKeys = new RowSet(context.memory);
+    keysBySeed = probes > 0 && caller.level() > 0 ? new Chains(context.memory) : null;
 
     Plan plan = caller.plan();
     boolean startsQuery = plan.isQueryBody() && plan.roots()[0].callSite() == branch.callSite();
@@ -107,6 +111,8 @@ final class JoinTable extends CallTable {
     }
     if (RowSet.isNew(added)) {
       send(header, seed, arguments);
+    } else if (hasFailed(seed)) {
+      subgoal.fail();
     }
   }
 
@@ -117,9 +123,27 @@ final class JoinTable extends CallTable {
     parked.resumeLater(parked.newest(key), Chains.END, onward, () -> answers.row(answer));
   }
 
+  @Override
+  void seedFailed(int seed) {
+    if (probes == 0) {
+      parked.failLater(parked.newest(seed));
+    } else if (keysBySeed != null) {
+      for (int key = keysBySeed.newest(seed); key != Chains.END; key = keysBySeed.older(key)) {
+        parked.failLater(parked.newest(key));
+      }
+    }
+  }
+
   /** Both frames and answers start with the probes. */
   private int keyOf(int seed, Row row) {
-    return probes == 0 ? seed : RowSet.numberOf(probeKeys.add(seed, row.columns(0, probes)));
+    if (probes == 0) {
+      return seed;
+    }
+    int added = probeKeys.add(seed, row.columns(0, probes));
+    if (keysBySeed != null && RowSet.isNew(added)) {
+      keysBySeed.add(seed);
+    }
+    return RowSet.numberOf(added);
   }
 
   /** Joins one frame with this answer and all older ones. */
@@ -306,6 +330,11 @@ final class JoinTable extends CallTable {
     @Override
     public void edge(long parent, long child) {
       JoinTable.this.edge(parent, child);
+    }
+
+    @Override
+    public void failed(long tag) {
+      JoinTable.this.failed(tag);
     }
   }
 }

@@ -166,6 +166,11 @@ public abstract class QueuedSubquery implements Subquery {
     }
 
     @Override
+    void tellOfFailure() {
+      context.router.failed(header.address(), tag);
+    }
+
+    @Override
     public void forward(int callSite, Arguments arguments) {
       TailCall call = beginTailCall(callSite);
       context.router.call(evaluator, call.callee, call.header, tag, arguments);

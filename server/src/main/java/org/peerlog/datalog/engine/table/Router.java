@@ -43,6 +43,12 @@ public interface Router {
   /** A row of the query's own answer. */
   void row(Row row);
 
-  /** Something at this level can never be complete. */
+  /**
+   * Tells the origin why something at this level can never be complete. Each call that rests on it
+   * must then be told that it has {@link #failed}.
+   */
   void fail(int level, Missing missing);
+
+  /** Tells a return address that the answers with this tag may be short. */
+  void failed(ReturnAddress address, long tag);
 }

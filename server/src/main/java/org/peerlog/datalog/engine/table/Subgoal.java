@@ -20,9 +20,26 @@ abstract class Subgoal implements Expansion.Handler {
   /** Unique within its table, once one of its rules has been parked; until then 0. */
   int number;
 
+  private boolean hasFailed;
+
   Subgoal(Owner owner) {
     this.owner = owner;
   }
+
+  /** It rests on a call that failed, so some of its answers may never come. */
+  final void fail() {
+    if (!hasFailed) {
+      hasFailed = true;
+      tellOfFailure();
+    }
+  }
+
+  final boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** Tells all who get its answers. */
+  abstract void tellOfFailure();
 
   @Override
   public void forward(int callSite, Arguments arguments) {

@@ -51,7 +51,8 @@ final class Supplementary {
   void resume(int frame, ResumePoint point, Row answer) {
     Subgoal subgoal = subgoals.get(frame);
     caller.context().agenda.spend(1);
-    if (caller.unlessTooCostly(() -> caller.evaluator().resume(point, frames.row(frame), answer))
+    if (caller.unlessTooCostly(
+            subgoal, () -> caller.evaluator().resume(point, frames.row(frame), answer))
         instanceof Expansion rest) {
       subgoal.owner.apply(rest, subgoal);
     }
@@ -61,23 +62,41 @@ final class Supplementary {
    * Puts it on the agenda to resume the frames from {@code newest} back to just before {@code end}.
    */
   void resumeLater(int newest, int end, ResumePoint point, Supplier<Row> answer) {
-    if (newest == end) {
-      return;
+    if (newest != end) {
+      later(
+          () -> {
+            Row row = answer.get();
+            int frame = newest;
+            do {
+              resume(frame, point, row);
+              frame = older(frame);
+            } while (frame != end && caller.context().agenda.hasFuel());
+            resumeLater(frame, end, point, answer);
+          });
     }
+  }
+
+  /** Puts it on the agenda to fail the subgoals of that frame, and of all older ones of its key. */
+  void failLater(int newest) {
+    if (newest != Chains.END && caller.level() > 0) {
+      later(
+          () -> {
+            int frame = newest;
+            do {
+              caller.context().agenda.spend(1);
+              subgoals.get(frame).fail();
+              frame = older(frame);
+            } while (frame != Chains.END && caller.context().agenda.hasFuel());
+            failLater(frame);
+          });
+    }
+  }
+
+  private void later(Runnable task) {
     Agenda agenda = caller.context().agenda;
     // A release belongs to no peer, and may be what has led here.
     Agenda.Share before = agenda.workFor(caller.evaluator().peer().id());
-    agenda.add(
-        caller.level(),
-        () -> {
-          Row row = answer.get();
-          int frame = newest;
-          do {
-            resume(frame, point, row);
-            frame = older(frame);
-          } while (frame != end && agenda.hasFuel());
-          resumeLater(frame, end, point, answer);
-        });
+    agenda.add(caller.level(), task);
     agenda.workFor(before);
   }
 }

@@ -11,6 +11,9 @@ public interface Batch {
   /** The first wire version that has {@link #vouched}. */
   int FIRST_WITH_VOUCHED = 18;
 
+  /** The first wire version that has {@link #failed}. */
+  int FIRST_WITH_FAILED = 20;
+
   /** One binding of a call from one peer to another. Its answers will carry the tag. */
   void call(CallHeader header, int caller, int callee, long tag, Row binding);
 
@@ -29,6 +32,9 @@ public interface Batch {
 
   /** Every answer with this tag is in this batch. */
   void complete(long inbox, long tag);
+
+  /** The answers with this tag rest on a call that failed, so some may never come. */
+  void failed(long inbox, long tag);
 
   /**
    * To a call's return address: the call has reached a link, and this is its ticket and its path.

@@ -71,6 +71,7 @@ public final class BatchReader {
       case BatchWriter.CONSULTED -> receiver.consulted(consultingSite, in.getInt(), in.getRow(row));
       case BatchWriter.DECLINED -> receiver.consulted(consultingSite, in.getInt(), null);
       case BatchWriter.VOUCHED -> receiver.vouched(in.getInt(), in.getInt(), in.getRow(row));
+      case BatchWriter.FAILED -> receiver.failed(site + in.getInt(), tag());
       default -> receiver.inquiry(Inquiry.readFrom(subject, in));
     }
   }

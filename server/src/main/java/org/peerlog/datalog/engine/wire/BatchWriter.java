@@ -20,7 +20,7 @@ public final class BatchWriter implements Batch {
 
   /**
    * With a subject of 0, gives the site's part of the inboxes that follow. Else an {@link Inquiry},
-   * a {@link #CONSULT}, its reply, or a {@link #VOUCHED}.
+   * a {@link #CONSULT}, its reply, a {@link #VOUCHED} or a {@link #FAILED}.
    */
   static final int SITE = 4;
 
@@ -30,6 +30,7 @@ public final class BatchWriter implements Batch {
   static final int CONSULTED = 5;
   static final int DECLINED = 6;
   static final int VOUCHED = 7;
+  static final int FAILED = 8;
 
   static final int HINT = 5;
   static final int START = 6;
@@ -106,6 +107,14 @@ public final class BatchWriter implements Batch {
   public void complete(long inbox, long tag) {
     reserve(0);
     startReply(COMPLETE, inbox);
+    putTag(tag);
+  }
+
+  @Override
+  public void failed(long inbox, long tag) {
+    reserve(0);
+    int number = numberAtSite(inbox);
+    begin(SITE, FAILED).putVarint(number);
     putTag(tag);
   }
 
@@ -209,12 +218,17 @@ public final class BatchWriter implements Batch {
   }
 
   private void startReply(int entry, long inbox) {
+    begin(entry, numberAtSite(inbox));
+  }
+
+  /** Names the inbox's site first, unless it is the last one's. */
+  private int numberAtSite(long inbox) {
     long site = inbox & ~ReturnAddress.MAX_INBOX;
     if (site != lastSite) {
       lastSite = site;
       begin(SITE, 0).putLong(site);
     }
-    begin(entry, (int) (inbox - site));
+    return (int) (inbox - site);
   }
 
   private void begin(int entry, CallHeader header) {

@@ -33,7 +33,12 @@ class CallGraphTest {
   private final Set<String> found = new HashSet<>();
   private final CallGraph graph =
       new CallGraph(
-          agenda, memory, 0, true, (seed, answer) -> found.add(seed + " " + answer.values()[0]));
+          agenda,
+          memory,
+          0,
+          true,
+          (seed, answer) -> found.add(seed + " " + answer.values()[0]),
+          _ -> {});
 
   @Test
   void thousandsOfSeedsPassThroughAWideHubInLittleMemory() {

@@ -1,0 +1,71 @@
+package org.peerlog.datalog.engine.site;
+
+import org.peerlog.datalog.directory.NodeAddress;
+import org.peerlog.datalog.directory.Peer;
+import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.engine.wire.Batch;
+import org.peerlog.datalog.engine.wire.ReturnAddress;
+
+/**
+ * Lets a failure hold up only the negations and aggregates that rest on it. The origin is told why
+ * a call failed. The call's return address is told only that it did, as it would be of an answer,
+ * and passes that on to its own callers. See journal/failures-travel-as-answers.md.
+ *
+ * <p>Invariant: a wait whose answers may be short is never decided. Either its seed is told so, by
+ * an entry that a release must wait for, or the failure is reported at its own level, which holds
+ * up every wait above that.
+ */
+final class FailedCalls {
+  private final CallRouter router;
+  private final SiteParts parts;
+
+  /** False until the origin is known to expect that. It never becomes false again. */
+  private boolean tellsCallers;
+
+  private boolean hasHeardOfAny;
+
+  FailedCalls(CallRouter router) {
+    this.router = router;
+    parts = router.parts;
+  }
+
+  /** The level at which to report a failure that {@link #tell} is then called for. */
+  int reportedLevel(int level) {
+    tellsCallers |= level > 0 && understands(parts.route().originNode());
+    return tellsCallers ? 0 : level;
+  }
+
+  /** The answers with this tag may be short. */
+  void tell(ReturnAddress address, long tag) {
+    if (address.level() == 0 || !tellsCallers) {
+      return;
+    }
+    if (understands(address.node())) {
+      router.batchFor(address.node(), address.peer(), address.level()).failed(address.inbox(), tag);
+    } else {
+      parts.outbox().fail(address.level(), heldUp(router.lastCallee, parts.node()));
+    }
+  }
+
+  /**
+   * The sender may be lying, and report no failure. So the origin is told here too, or it could
+   * call the answer complete.
+   */
+  void heard(int sender, int forPeer) {
+    tellsCallers = true;
+    if (!hasHeardOfAny) {
+      hasHeardOfAny = true;
+      parts.outbox().fail(0, heldUp(forPeer, sender));
+    }
+  }
+
+  private boolean understands(int node) {
+    return node == parts.node() || router.wireVersions.applyAsInt(node) >= Batch.FIRST_WITH_FAILED;
+  }
+
+  private Missing heldUp(int peer, int sender) {
+    return Missing.heldUp(
+        parts.directory().peer(peer) instanceof Peer known ? known.name().toString() : "#" + peer,
+        parts.directory().node(sender) instanceof NodeAddress known ? known.name() : "#" + sender);
+  }
+}
