@@ -1,11 +1,8 @@
 # B2884: after an upgrade, a small query can lose its memory at a quiet node
 
-- Status: open
+- Status: mended
 - Promises: P20, P50
-- Tests: files/earlier_rules_are_charged_once_for_each_peer.py
-- Kind: operations
-- Symptom: On small heaps, soon after an upgrade from 0.3.0, a small query ended with `limit`, since "other requests need its node's memory", though few were running.
-- Workaround: Ask again.
+- Tests: SharedMemoryTest, files/earlier_rules_are_charged_once_for_each_peer.py
 
 ## How it showed
 
@@ -35,3 +32,8 @@ An independent reading of what the journal, documents and tests admitted wrote i
   With 20 peers, that query held 72 MiB, and 0.1 MiB without `as_of`. With the program's bytes taken out of that charge, the case passed.
   This fits the failed run, whose peers switch between two texts of rules, and whose four clients were using `as_of`. That run was not repeated.
 - Fix: put the `SharedMemory` on the `Program`, count the schemas that keep it, and charge it once when the last is replaced.
+
+## Fix
+
+Replaced schemas that share a program take turns to pay for it: the first that is still held is charged, and passes the charge on when it is let go. Each pays its own 32 KiB.
+A program that is also some peer's present one is so charged once needlessly, which needs no count of its keepers. `SharedMemoryTest` fails without the fix.

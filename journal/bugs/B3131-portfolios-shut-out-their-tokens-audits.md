@@ -1,10 +1,8 @@
 # B3131: large portfolios shut out their own token's audits
 
-- Status: open
+- Status: mended
 - Promises: P329, P132
-- Tests: size/portfolios_shut_out_their_tokens_audits.py
-- Kind: overload
-- Symptom: Large portfolios shut out their own token's audits.
+- Tests: HoldBackTest, size/portfolios_shut_out_their_tokens_audits.py
 
 ## How it showed
 
@@ -15,3 +13,10 @@ An independent test at the system's limits found it at 55954b78. The cause and t
 - **Cause:** `Pager.makeRoom` shrinks portfolios only to half of the budget, which is just where `MemoryBudget.shouldHoldBack` begins. `QueryRoutes` and `SiteSlots.open` then refuse that token. B3125 has the same root.
 - **Fix:** Do not count pages that could be evicted, or page down to well under that threshold.
 - **How often:** 2 of 2 runs of the case, and 2 of 2 at full size.
+
+## Fix
+
+A token's large accounts now hold back only new work of their own kind: that of the same origin, and with a deadline on the same side of a minute. So portfolios keep out more portfolios, and no audit. Small accounts still count against every kind.
+If the audits then fill the node, the largest account is revoked, as always, and that is a portfolio's, which starts again. `HoldBackTest` fails without the fix.
+
+The first try did as suggested, and left out the pages that could be evicted. The case still refused 27 of 32 audits. Each portfolio has two accounts, and each of those keeps its first arrays whole and 5% of the budget in pages, so four of them hold over half with nothing to evict.

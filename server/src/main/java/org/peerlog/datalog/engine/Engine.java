@@ -549,6 +549,7 @@ public final class Engine {
               question.asker(),
               loss -> advance(query, coordinator -> coordinator.shed(loss)));
       account.allowPaging();
+      account.allowedFor(question.waited().plus(question.timeLeft()).toMillis());
       return account;
     }
 

@@ -279,6 +279,7 @@ final class SiteSlots {
             each -> scheduler.add(taskOf.apply(each), first.query(), asker, askedAt, deadline));
     slot.createdAt = host.nowMillis();
     slot.memory = accounts.open(slot.query, asker, loss -> outOfMemory(slot, loss));
+    slot.memory.allowedFor(terms.allowedMillis());
     if (sender != context.node()) {
       slot.memory.causedBy(sender, slot.originNode);
     }
@@ -291,7 +292,8 @@ final class SiteSlots {
     slots.put(keyOf(first.attempt()), slot);
     try {
       // Otherwise each site of a flood would displace an older one, and keep the collector busy.
-      if (slot.memory.shouldHoldBack()) {
+      // This node's own queries were admitted, and may hold that memory until they can go on.
+      if (slot.originNode != context.node() && slot.memory.shouldHoldBack()) {
         throw MemoryLimitException.nodeIsFull();
       }
       slot.memory.reserve(SLOT_BYTES + SiteOpening.DECODED_EXPANSION * first.terms().length);

@@ -1,7 +1,6 @@
 package org.peerlog.datalog.memory;
 
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
-import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,9 @@ import org.peerlog.datalog.fairness.Asker;
  */
 public final class MemoryAccount implements AutoCloseable {
   private static final int SPILL_DIVISOR = 8;
+
+  /** Only a query that is known to be large is given so long. */
+  private static final long LONG_QUERY_MILLIS = 60_000;
 
   final Asker asker;
 
@@ -54,6 +56,8 @@ public final class MemoryAccount implements AutoCloseable {
   int sender = -1;
 
   int originNode = -1;
+
+  private volatile boolean isOfLongQuery;
 
   final MemoryBudget budget;
 
@@ -89,6 +93,19 @@ public final class MemoryAccount implements AutoCloseable {
   /** One query may have several accounts on a node, and its size is that of them all. */
   public void partOf(long queryId) {
     query = queryId;
+  }
+
+  /** Its query may take so long in all. */
+  public void allowedFor(long millis) {
+    isOfLongQuery = millis >= LONG_QUERY_MILLIS;
+  }
+
+  /**
+   * Long queries must not keep out their token's short ones. And two nodes' queries must not each
+   * wait for the memory that the other's hold until they can go on.
+   */
+  boolean isLike(MemoryAccount other) {
+    return isOfLongQuery == other.isOfLongQuery && originNode == other.originNode;
   }
 
   /**
@@ -140,7 +157,7 @@ public final class MemoryAccount implements AutoCloseable {
   /**
    * Whether memory is running short and this asker holds much of it, so that it should start
    * nothing new. Its largest account is not counted: one huge query must not keep out the small
-   * ones.
+   * ones. Nor are the large ones of {@linkplain #isLike another kind}.
    */
   public boolean shouldHoldBack() {
     return budget.shouldHoldBack(this);
@@ -175,9 +192,11 @@ public final class MemoryAccount implements AutoCloseable {
    * Copies bytes to the disk, where they last until the account is closed, and are not counted in
    * it. Null if the node has no room for them.
    */
-  public SpillSpace.@Nullable Extent spill(ByteBuffer bytes) {
+  public @Nullable SpilledBytes spill(byte[] bytes, int length) {
     // With no lock, since the disk may hang, and an event loop must still be able to close this.
-    return spillArea() instanceof SpillSpace.Area area ? area.store(bytes) : null;
+    return spillArea() instanceof SpillSpace.Area area
+        ? SpilledBytes.store(area, bytes, length)
+        : null;
   }
 
   private synchronized SpillSpace.@Nullable Area spillArea() {

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +30,9 @@ public final class MemoryBudget {
   /** The accounts that make a query too big are among so many of its token's largest. */
   private static final int MOST_PARTS = 8;
 
+  /** An account is large if no more than so many of its size would fit. */
+  private static final int MOST_LARGE_ACCOUNTS = 128;
+
   private static final long SMALLEST_STEP_BYTES = 16 << 10;
   private static final long LARGEST_STEP_BYTES = 1 << 20;
 
@@ -40,6 +45,10 @@ public final class MemoryBudget {
 
   /** The open accounts that hold any {@link SharedMemory}. */
   final Set<MemoryAccount> sharers = ConcurrentHashMap.newKeySet();
+
+  /** Those that are being charged. The first of each set pays for the part. Guarded by this. */
+  final IdentityHashMap<Object, SequencedSet<SharedMemory>> chargedByCommonPart =
+      new IdentityHashMap<>();
 
   private final long capacityBytes;
   private final long limitBytes;
@@ -132,7 +141,21 @@ public final class MemoryBudget {
     synchronized (this) {
       rankAll();
       long bytes = shares.of(account.asker);
-      return bytes > limitBytes / 4 && bytes - largestOf(account.asker).taken > limitBytes / 4;
+      if (bytes <= limitBytes / 4) {
+        return false;
+      }
+      long largest = 0;
+      for (MemoryAccount each : requireNonNull(accounts.get(account.asker))) {
+        if (each.taken < limitBytes / MOST_LARGE_ACCOUNTS) {
+          largest = Math.max(largest, each.taken);
+          break;
+        } else if (each.isLike(account)) {
+          largest = Math.max(largest, each.taken);
+        } else {
+          bytes -= each.taken;
+        }
+      }
+      return bytes - largest > limitBytes / 4;
     }
   }
 

@@ -2,10 +2,8 @@ package org.peerlog.datalog.memory;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +20,7 @@ public final class Pages {
   public static final int PAGE_BYTES = 1 << OFFSET_BITS;
 
   /** What stays on the heap for a page, wherever its bytes are. */
-  private static final int OVERHEAD_BYTES = 96;
+  private static final int OVERHEAD_BYTES = 144;
 
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -122,8 +120,7 @@ public final class Pages {
     private final int number;
     final int length;
     private byte @Nullable [] bytes;
-    private SpillSpace.@Nullable Extent saved;
-    private int savedChecksum;
+    private @Nullable SpilledBytes saved;
     private boolean isChanged;
 
     private Page(int number, int length) {
@@ -150,13 +147,7 @@ public final class Pages {
         pager.makeRoom(length);
       }
       memory.reserve(length);
-      var loaded = new byte[length];
-      if (saved != null) {
-        saved.read(0, ByteBuffer.wrap(loaded));
-        if (checksum(loaded) != savedChecksum) {
-          throw MemoryLimitException.nodeIsFull(); // As for any failure of that disk.
-        }
-      }
+      byte[] loaded = saved == null ? new byte[length] : saved.read(0, length);
       bytes = loaded;
       if (pager != null) {
         pager.add(this);
@@ -176,14 +167,13 @@ public final class Pages {
     boolean evict() {
       if (bytes != null && isChanged) {
         if (saved != null) {
-          saved.write(0, ByteBuffer.wrap(bytes));
+          saved.replace(bytes);
         } else {
-          saved = memory.spill(ByteBuffer.wrap(bytes));
+          saved = memory.spill(bytes, length);
         }
         if (saved == null) {
           return false;
         }
-        savedChecksum = checksum(bytes);
         isChanged = false;
       }
       drop();
@@ -197,12 +187,6 @@ public final class Pages {
         readable[number] = null;
         writable[number] = null;
       }
-    }
-
-    private static int checksum(byte[] bytes) {
-      var checksum = new CRC32C();
-      checksum.update(bytes);
-      return (int) checksum.getValue();
     }
   }
 }

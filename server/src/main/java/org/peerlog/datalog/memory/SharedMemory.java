@@ -1,5 +1,9 @@
 package org.peerlog.datalog.memory;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -12,13 +16,16 @@ import org.peerlog.datalog.fairness.Asker;
  *
  * <p>Invariant: from then until the last holder's account is closed, it is charged once, to the
  * member that owned it. If that charge is refused or revoked, every holder is revoked, since
- * nothing less would free the memory.
+ * nothing less would free the memory. What several of these have in common is charged with one of
+ * them at a time.
  */
 public final class SharedMemory {
   /** No token has such a name. */
   private static final String PAYER = "(replaced)";
 
-  private final LongSupplier bytes;
+  private final long ownBytes;
+  private final Object common;
+  private final LongSupplier commonBytes;
 
   /** Empty until it is abandoned, so that most requests need write nothing here. */
   private final Set<MemoryAccount> holders = ConcurrentHashMap.newKeySet();
@@ -31,10 +38,13 @@ public final class SharedMemory {
   private @Nullable MemoryAccount charge;
 
   /**
-   * @param bytes its size now. A holder pays for what it adds until it lets go.
+   * @param common a part that others may have too, which is known by its identity
+   * @param commonBytes that part's size now. A holder pays for what it adds until it lets go.
    */
-  public SharedMemory(LongSupplier bytes) {
-    this.bytes = bytes;
+  public SharedMemory(long ownBytes, Object common, LongSupplier commonBytes) {
+    this.ownBytes = ownBytes;
+    this.common = common;
+    this.commonBytes = commonBytes;
   }
 
   /**
@@ -88,22 +98,37 @@ public final class SharedMemory {
         if (charge != null) {
           node.close(charge);
           charge = null;
+          passCommonChargeOn(node);
         }
         return;
       }
       if (charge == null) {
         charge = node.open(new Asker(owner, PAYER));
         charge.onRevoked(() -> holders.forEach(node::revoke));
+        node.chargedByCommonPart.computeIfAbsent(common, _ -> new LinkedHashSet<>()).add(this);
       }
       if (charge.isRevoked()) {
         holders.forEach(node::revoke);
         return;
       }
       try {
-        charge.resize(charge.reservedBytes(), bytes.getAsLong());
+        boolean paysCommon =
+            requireNonNull(node.chargedByCommonPart.get(common)).getFirst().equals(this);
+        charge.resize(
+            charge.reservedBytes(), ownBytes + (paysCommon ? commonBytes.getAsLong() : 0));
       } catch (MemoryLimitException _) {
         node.revoke(charge);
       }
+    }
+  }
+
+  private void passCommonChargeOn(MemoryBudget node) {
+    SequencedSet<SharedMemory> charged = requireNonNull(node.chargedByCommonPart.get(common));
+    charged.remove(this);
+    if (charged.isEmpty()) {
+      node.chargedByCommonPart.remove(common);
+    } else if (!charged.getFirst().holders.isEmpty()) { // Or else it is about to pass that on too.
+      charged.getFirst().settle();
     }
   }
 }

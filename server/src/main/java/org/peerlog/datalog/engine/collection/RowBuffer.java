@@ -2,7 +2,6 @@ package org.peerlog.datalog.engine.collection;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -10,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;
-import org.peerlog.datalog.memory.SpillSpace;
+import org.peerlog.datalog.memory.SpilledBytes;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
@@ -40,11 +39,9 @@ public final class RowBuffer {
 
   private record OnHeap(RowBlock rows) implements Block {}
 
-  private record OnDisk(SpillSpace.Extent extent, int length, int count) implements Block {
+  private record OnDisk(SpilledBytes spilled, int length, int count) implements Block {
     byte[] read(int offset, int mostBytes) {
-      var bytes = new byte[Math.min(mostBytes, length - offset)];
-      extent.read(offset, ByteBuffer.wrap(bytes));
-      return bytes;
+      return spilled.read(offset, offset + Math.min(mostBytes, length - offset));
     }
 
     RowBlock rows() {
@@ -243,11 +240,10 @@ public final class RowBuffer {
     }
     if (filled instanceof OnHeap(RowBlock rows)
         && memory.shouldSpill()
-        && memory.spill(ByteBuffer.wrap(rows.bytes(), 0, rows.length()))
-            instanceof SpillSpace.Extent extent) {
+        && memory.spill(rows.bytes(), rows.length()) instanceof SpilledBytes spilled) {
       synchronized (lock) {
         if (number >= taken) {
-          replace(number, new OnDisk(extent, rows.length(), rows.count()));
+          replace(number, new OnDisk(spilled, rows.length(), rows.count()));
         }
       }
     }

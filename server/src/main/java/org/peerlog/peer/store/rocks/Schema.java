@@ -51,7 +51,7 @@ final class Schema {
     this.byRelation = distinct.stream().collect(Collectors.groupingBy(StoredIndex::relation));
     this.nextId = nextId;
     this.surveys = new AtomicReferenceArray<>(byOrdinal.length);
-    this.memory = new SharedMemory(() -> OVERHEAD_BYTES + program.bytesNow());
+    this.memory = new SharedMemory(OVERHEAD_BYTES, program, program::bytesNow);
   }
 
   /** By index. */

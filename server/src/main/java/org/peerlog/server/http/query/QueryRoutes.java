@@ -83,6 +83,7 @@ public final class QueryRoutes {
   }
 
   private Future<?> run(Call call, CheckedQuery.Sound checked) {
+    call.exchange().memory().allowedFor(checked.request().deadline().toMillis());
     if (call.exchange().memory().shouldHoldBack()) {
       throw Refusal.outOfMemory();
     }

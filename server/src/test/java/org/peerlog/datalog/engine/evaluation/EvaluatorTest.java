@@ -45,7 +45,7 @@ class EvaluatorTest {
   private final Workspace workspace = new Workspace(new ExpansionCache(1 << 16, 1));
   private final Planner planner = Planner.of(RULES);
   private final MemoryBudget memory = new MemoryBudget(1 << 20);
-  private final SharedMemory rulesMemory = new SharedMemory(() -> RULES_BYTES);
+  private final SharedMemory rulesMemory = new SharedMemory(0, this, () -> RULES_BYTES);
   private Program installed = RULES;
   private int reads;
 
