@@ -38,7 +38,9 @@ def flip_one_bit(pid):
 def case():
     with running(["acme"], 2, "-Xmx256m") as cluster:
         cluster.put_rules("acme", ".decl test(part: text, note: text, result: text).\n.export test.")
-        cluster.load_csv("acme", "test", ("part,note,result\n" + "".join(f"P-{n:07},{NOTE},FAIL\n" for n in range(ROWS))).encode())
+        cluster.load_csv(
+            "acme", "test", ("part,note,result\n" + "".join(f"P-{n:07},{NOTE},FAIL\n" for n in range(ROWS))).encode()
+        )
         request = json.dumps({"query": "?- test(Part, Note, Result).", "deadline_ms": 60_000}).encode()
         with cluster.request("acme", "POST", "/query", request, token="auditor") as response:
             pid = cluster.pid(cluster.peers["acme"]["primary"])
