@@ -13,6 +13,7 @@ import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -72,10 +73,18 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
    * look. Otherwise a flood could push a client out before its request had been read.
    */
   @ChannelHandler.Sharable
-  private static final class AcceptPacer extends ChannelInboundHandlerAdapter {
+  static final class AcceptPacer extends ChannelInboundHandlerAdapter {
     private static final int MOST_UNSEEN = 256;
 
-    private final Semaphore room = new Semaphore(OpenFiles.share(16, MOST_UNSEEN));
+    private final Semaphore room;
+
+    AcceptPacer() {
+      this(OpenFiles.share(16, MOST_UNSEEN));
+    }
+
+    AcceptPacer(int mostUnseen) {
+      room = new Semaphore(mostUnseen);
+    }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted)
@@ -84,8 +93,17 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
       boolean hasRoom = room.tryAcquire(100, TimeUnit.MILLISECONDS);
       context.fireChannelRead(accepted);
       if (hasRoom) {
-        EventLoop loop = ((Channel) accepted).eventLoop();
+        releaseOnceSeen((Channel) accepted);
+      }
+    }
+
+    /** It must not throw, or Netty would take no connection for a second. */
+    private void releaseOnceSeen(Channel accepted) {
+      try {
+        EventLoop loop = accepted.eventLoop();
         loop.execute(() -> afterNextLook(loop, room::release));
+      } catch (IllegalStateException | RejectedExecutionException _) {
+        room.release(); // No loop has taken it, since the server is just opening or closing.
       }
     }
   }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.local.LocalChannel;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -127,6 +129,18 @@ class AcceptingTransportTest {
     assertThatThrownBy(() -> Ports.requireUnused(host, port)).isInstanceOf(BindException.class);
     server.close().await();
     Ports.requireUnused(host, port);
+  }
+
+  /** Vert.x turns a connection away in the instant after the bind, and while it closes. */
+  @Test
+  void aConnectionThatNoLoopTakesDoesNotStopTheAccepting() {
+    var listener = new EmbeddedChannel(new AcceptingTransport.AcceptPacer(1));
+    var turnedAway = new LocalChannel();
+    listener.writeInbound(turnedAway); // It throws what would make Netty pause for a second.
+    var taken = new EmbeddedChannel();
+    listener.writeInbound(taken);
+    assertThat(listener.inboundMessages()).containsExactly(turnedAway, taken);
+    assertThat(taken.hasPendingTasks()).as("it had the one room, and gives it back").isTrue();
   }
 
   private int listen(Handler<HttpServerRequest> handler) {
