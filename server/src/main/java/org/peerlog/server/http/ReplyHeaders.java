@@ -1,5 +1,6 @@
 package org.peerlog.server.http;
 
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -8,6 +9,9 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import java.time.Instant;
 import java.util.Date;
@@ -17,6 +21,9 @@ import java.util.Date;
  * cache that kept an audit would show yesterday's pass.
  */
 final class ReplyHeaders extends ChannelOutboundHandlerAdapter {
+  /** HTTP/1.0 has no chunks, and so no other way to end a body of unknown length. */
+  private boolean endsWithConnection;
+
   private long second;
   private AsciiString date = AsciiString.EMPTY_STRING;
 
@@ -28,8 +35,17 @@ final class ReplyHeaders extends ChannelOutboundHandlerAdapter {
       if (!head.headers().contains(HttpHeaderNames.CACHE_CONTROL)) {
         head.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
       }
+      if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)
+          && HttpUtil.isKeepAlive(head)
+          && !HttpUtil.isContentLengthSet(head)) {
+        endsWithConnection = true;
+        head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+      }
     }
-    var _ = context.write(part, written);
+    boolean isEnd = endsWithConnection && part instanceof LastHttpContent;
+    var _ =
+        context.write(
+            part, isEnd ? written.unvoid().addListener(ChannelFutureListener.CLOSE) : written);
   }
 
   private AsciiString date() {

@@ -177,6 +177,22 @@ class HttpSemanticsTest {
         .isEqualTo("Bearer realm=\"peerlog\", error=\"invalid_token\"");
   }
 
+  @Test
+  void anAnswerOfUnknownLengthToAnHttp10ClientEndsWithItsConnection() throws Exception {
+    api.onStart = listener -> listener.waiting(List.of());
+    String head = api.head("/query", "Content-Length: " + TestApi.QUERY.length());
+    String request = head.replace("HTTP/1.1", "HTTP/1.0").replace("close", "keep-alive");
+    try (var socket = api.connect(request + TestApi.QUERY)) {
+      socket.setSoTimeout(20_000);
+      TestApi.Asked asked = api.asked();
+      assertThat(socket.getInputStream().read()).isPositive();
+      asked.listener().verdict(TestApi.COMPLETE);
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsIgnoringCase("connection: close")
+          .contains("\"status\":\"complete\"");
+    }
+  }
+
   private Stream<String> requests() {
     return api.server.routes().stream()
         .map(
