@@ -1,10 +1,5 @@
 package org.peerlog.peer.process;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +8,7 @@ public final class Heartbeat {
   private static final ThreadLocal<Heartbeat> OWN = new ThreadLocal<>();
 
   private final long threadId = Thread.currentThread().threadId();
-  private final @Nullable Path kernelState = findKernelState();
+  private final @Nullable KernelThread kernelThread = KernelThread.current();
   private final AtomicLong beats = new AtomicLong();
 
   private Heartbeat() {}
@@ -43,22 +38,11 @@ public final class Heartbeat {
 
   /** Whether the thread has a core or lacks only that. False if the system does not say. */
   public boolean isRunnable() {
-    if (kernelState == null) {
-      return false;
-    }
-    try {
-      String line = Files.readString(kernelState, ISO_8859_1);
-      return line.startsWith(") R", line.lastIndexOf(')'));
-    } catch (IOException _) {
-      return false;
-    }
+    return kernelThread != null && kernelThread.isRunnable();
   }
 
-  private static @Nullable Path findKernelState() {
-    try {
-      return Path.of("/proc/thread-self/stat").toRealPath();
-    } catch (IOException _) {
-      return null;
-    }
+  /** Whether it waits for another thread, and not for a disk. False if the system does not say. */
+  public boolean awaitsAnotherThread() {
+    return kernelThread != null && kernelThread.awaitsAnotherThread();
   }
 }

@@ -2,13 +2,9 @@ package org.peerlog.peer.process;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
-import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Threads that give way to queries on Linux, where Java's own priorities do nothing. */
@@ -20,9 +16,6 @@ public final class LowPriority {
 
   /** On Linux, the calling thread and not its whole process. */
   private static final int SELF = 0;
-
-  /** Only Linux has it. */
-  private static final Path THREADS = Path.of("/proc/self/task");
 
   private static final ThreadLocal<Boolean> IS_LOWERED = ThreadLocal.withInitial(() -> false);
 
@@ -57,19 +50,9 @@ public final class LowPriority {
    * which code stays interpreted. See journal/first-seconds.md.
    */
   public static void lowerOptimizingCompiler() {
-    if (THREADS.toFile().list() instanceof String[] ids) {
-      Stream.of(ids)
-          .filter(LowPriority::isOptimizingCompiler)
-          .forEach(id -> lower(Integer.parseInt(id)));
-    }
-  }
-
-  private static boolean isOptimizingCompiler(String threadId) {
-    try {
-      return Files.readString(THREADS.resolve(threadId, "comm")).startsWith("C2 Compiler");
-    } catch (IOException _) {
-      return false; // It has ended.
-    }
+    KernelThread.all().stream()
+        .filter(each -> each.name().startsWith("C2 Compiler"))
+        .forEach(each -> lower(each.id()));
   }
 
   @SuppressWarnings("restricted") // The launcher enables native access, for RocksDB too.

@@ -9,18 +9,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.peer.process.Failures;
 import org.peerlog.peer.process.Heartbeat;
+import org.peerlog.peer.process.KernelThread;
 
 /**
  * Tells when a query worker is stuck, as on a disk that hangs, and when it has come free.
  *
  * <p>Invariant: a worker is stuck only if it has made no step at all for the whole of the patience,
  * and spent that time blocked. So a slow disk, a long computation and a wait for a core do not
- * count. Time is counted in looks, so nor does a pause of the whole process.
+ * count, and nor does a wait for another thread that may lack a core. Time is counted in looks, so
+ * nor does a pause of the whole process.
  */
 final class Watchdog implements AutoCloseable {
   static final long LOOK_MILLIS = 100;
@@ -39,6 +42,7 @@ final class Watchdog implements AutoCloseable {
   private final List<Watch> watches;
   private final long patienceLooks;
   private final Consumer<Boolean> onChange;
+  private final BooleanSupplier isProcessBusy;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("watchdog").daemon().factory());
@@ -50,6 +54,15 @@ final class Watchdog implements AutoCloseable {
    */
   Watchdog(
       List<Supplier<@Nullable Heartbeat>> turns, Duration patience, Consumer<Boolean> onChange) {
+    this(turns, patience, onChange, KernelThread::isAnyOtherRunnable);
+  }
+
+  Watchdog(
+      List<Supplier<@Nullable Heartbeat>> turns,
+      Duration patience,
+      Consumer<Boolean> onChange,
+      BooleanSupplier isProcessBusy) {
+    this.isProcessBusy = isProcessBusy;
     this.watches = turns.stream().map(Watch::new).toList();
     this.patienceLooks = patience.toMillis() / LOOK_MILLIS;
     this.onChange = onChange;
@@ -58,6 +71,7 @@ final class Watchdog implements AutoCloseable {
   void start() {
     // Loads the classes that a look needs, since the disk that they are on may be the one to hang.
     timer.execute(() -> new Watch(() -> null).isBlocked(Heartbeat.ofThisThread()));
+    timer.execute(isProcessBusy::getAsBoolean);
     var _ =
         timer.scheduleWithFixedDelay(
             Failures.guarded(this::look), LOOK_MILLIS, LOOK_MILLIS, MILLISECONDS);
@@ -126,14 +140,21 @@ final class Watchdog implements AutoCloseable {
       cpuNanos = THREADS.getThreadCpuTime(awaited);
       boolean hasWorked =
           looks > 1 && awaited == awaitedBefore && cpuNanos - before >= LEAST_WORK_NANOS;
-      // The kernel can't be asked about a lock's owner, but one that runs Java code lacks only a
-      // core.
-      boolean isOwnerRunnable =
-          awaited != heartbeat.threadId()
-              && THREADS.getThreadInfo(awaited) instanceof ThreadInfo owner
-              && owner.getThreadState() == Thread.State.RUNNABLE
-              && !owner.isInNative();
-      return !hasWorked && !isOwnerRunnable && !heartbeat.isRunnable();
+      return !hasWorked && !heartbeat.isRunnable() && !mayAwaitABusyThread(heartbeat);
+    }
+
+    /**
+     * Java names no thread as the cause of most waits: for a class, a future, a native lock, or a
+     * lock of a virtual thread. So any thread that has or wants a core may be that cause.
+     */
+    private boolean mayAwaitABusyThread(Heartbeat heartbeat) {
+      // The kernel can't be asked about a lock's owner, but only native code waits for a disk.
+      if (awaited != heartbeat.threadId()
+          && THREADS.getThreadInfo(awaited) instanceof ThreadInfo owner) {
+        return !owner.isInNative()
+            && (owner.getThreadState() == Thread.State.RUNNABLE || isProcessBusy.getAsBoolean());
+      }
+      return heartbeat.awaitsAnotherThread() && isProcessBusy.getAsBoolean();
     }
   }
 }

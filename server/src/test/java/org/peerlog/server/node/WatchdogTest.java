@@ -27,7 +27,8 @@ class WatchdogTest {
       new Watchdog(
           List.of(() -> null, turn::get),
           Duration.ofMillis(PATIENCE_LOOKS * Watchdog.LOOK_MILLIS),
-          changes::add);
+          changes::add,
+          /* isProcessBusy= */ () -> false);
   private final Semaphore disk = new Semaphore(0);
   private volatile boolean isOver;
 
@@ -124,6 +125,28 @@ class WatchdogTest {
     }
     var _ = beginTurn(compute);
     look(10 * PATIENCE_LOOKS);
+    assertThat(changes).isEmpty();
+  }
+
+  /** So does one that waits for a class to be initialised, or for a lock in native code. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aWorkerThatWaitsForAThreadThatNoLockNamesIsNotStuckWhileThatComputes() {
+    var _ =
+        beginTurn(
+            () -> {
+              while (!isOver) {
+                Thread.onSpinWait();
+              }
+            });
+    Heartbeat worker = beginTurn(this::readForEver);
+    awaitBlocked(worker);
+    Duration patience = Duration.ofMillis(PATIENCE_LOOKS * Watchdog.LOOK_MILLIS);
+    try (var ofANode = new Watchdog(List.of(turn::get), patience, changes::add)) {
+      for (int i = 0; i < 10 * PATIENCE_LOOKS; i++) {
+        ofANode.look();
+      }
+    }
     assertThat(changes).isEmpty();
   }
 
