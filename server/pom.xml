@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.peerlog</groupId>
     <artifactId>peerlog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>peerlog</artifactId>
   <description>The node and the command line.</description>
@@ -27,6 +27,11 @@
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.ibm.icu</groupId>
+      <artifactId>icu4j</artifactId>
+      <version>78.1</version>
     </dependency>
     <dependency>
       <groupId>at.yawk.lz4</groupId>
