@@ -1,10 +1,8 @@
 # B2950: a busy node that has just started takes its worker for stuck
 
-- Status: open
+- Status: mended
 - Promises: P103
-- Tests: none
-- Kind: operations
-- Symptom: After a restart of all nodes under load, a one-core node can log that a query worker is stuck, blame its disk, and stop serving for a while.
+- Tests: WatchdogTest
 
 ## How it showed
 
@@ -12,4 +10,19 @@
 
 ## Cause
 
-Not traced. `Node.watch` allows a worker's turn 1.5 s by the clock, and we suspect that this worker only waited for the core.
+This is from reading the code: that run left no trace of the threads, and no run on one machine has repeated it.
+The first guess was that the worker only waited for the core, but `Watchdog` already excused that, and a wait for a lock whose owner does.
+Java names no owner for other waits, though: for a class that another thread is initialising, a future, a native lock, or a lock of a virtual thread. Those passed for a hung disk. On a new JVM with a full core, they are many and long.
+
+## Fix
+
+The kernel says whether a thread sleeps until another wakes it. Such a wait now counts only in the looks at which no thread of the process has or wants a core.
+A wait in a read counts as before, and so does one for a lock whose owner is in native code.
+
+## Cost
+
+A deadlock, or a hung disk behind a lock with no known owner, is noticed later while the node's other threads are busy: after 60 s at most, in place of 1.5 s. A look at a worker that waits reads one small file for each thread.
+
+## Test
+
+`WatchdogTest.aWorkerThatWaitsForAThreadThatNoLockNamesIsNotStuckWhileThatComputes` failed without the fix.

@@ -1,13 +1,21 @@
 # B3263: a long answer never ends over HTTP/1.0 with keep-alive
 
-- Status: open
+- Status: mended
 - Promises: P35
-- Tests: contracts/long_answer_never_ends_over_http_1_0.py
-- Kind: crash
-- Symptom: A long answer never ends over HTTP/1.0 with keep-alive.
+- Tests: HttpSemanticsTest, contracts/long_answer_never_ends_over_http_1_0.py
 
 ## How it showed
 
-An independent review of the code against outside contracts found it at 55954b78. The cause and the suggested fix come from reading the code.
+An independent review of the code against outside contracts found it at 55954b78. The client still waited for the end of the body 10 s after the deadline.
 
-- Cause: `JsonAnswer.begin` relies on chunks, so the reply has no length, and stays open. Fix: close it.
+## Cause
+
+A long answer relies on chunks, which HTTP/1.0 lacks. So the reply had no length, and the connection stayed open. A backup had the same fault.
+
+## Fix
+
+`ReplyHeaders` closes such a connection after any reply of unknown length, whatever the route, and says so in the head. Other replies still keep it.
+
+## Test
+
+`HttpSemanticsTest.anAnswerOfUnknownLengthToAnHttp10ClientEndsWithItsConnection` failed without the fix.
