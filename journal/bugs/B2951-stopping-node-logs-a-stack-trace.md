@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P103
-- Tests: AcceptingTransportTest
+- Tests: AcceptingTransportTest, files/stopping_node_logs_a_stack_trace.py
 
 ## How it showed
 
