@@ -71,7 +71,7 @@ final class Watchdog implements AutoCloseable {
   void start() {
     // Loads the classes that a look needs, since the disk that they are on may be the one to hang.
     timer.execute(() -> new Watch(() -> null).isBlocked(Heartbeat.ofThisThread()));
-    timer.execute(isProcessBusy::getAsBoolean);
+    var _ = timer.submit(() -> isProcessBusy.getAsBoolean());
     var _ =
         timer.scheduleWithFixedDelay(
             Failures.guarded(this::look), LOOK_MILLIS, LOOK_MILLIS, MILLISECONDS);
