@@ -56,9 +56,8 @@ class Copies:
         """After a 429 a query is asked again, with the time that is left of its deadline."""
         start, left, refusal = time.monotonic(), deadline, None
         while True:
-            body = encode(question | {"deadline_ms": round(left * 1000)})
             try:
-                reply = self._read("/query", body, left + GRACE_SECONDS)
+                reply = self._read("/query", question, left)
             except BusyError as busy:
                 waited = time.monotonic() - start
                 pause = backoff(busy, waited, deadline)
@@ -86,20 +85,27 @@ class Copies:
                     raise
                 time.sleep(pause)
 
-    def _read(self, path: str, body: str | None, timeout: float) -> Any:
-        """The whole reply of one copy. The one that answered last is asked first, and one that seems dead last."""
-        method, token = "GET" if body is None else "POST", _tokens.read_only(self._token)
+    def _read(self, path: str, question: dict[str, Any] | None, allowed: float) -> Any:
+        """The whole reply of one copy. The one that answered last is asked first, and one that seems dead last.
+
+        A question has one deadline, so a later copy is given the time that is left.
+        """
+        method, token = "GET" if question is None else "POST", _tokens.read_only(self._token)
+        ends_at, left = time.monotonic() + allowed, allowed
         turns = [(node, len(self._nodes) > 1) for node in self._nodes]
-        problems = []
-        while turns:
+        problems: list[str] = []
+        while turns and (question is None or not problems or left >= 0.001):
             node, is_probed = turns.pop(0)
             if is_probed and not self._responds(node):
                 turns.append((node, False))
                 continue
             gives_up = partial(self._should_leave, node, [other for other, _ in turns])
+            body = None if question is None else encode(question | {"deadline_ms": round(left * 1000)})
+            timeout = allowed if question is None else left + GRACE_SECONDS
             try:
                 reply = self._send(method, node, path, token, timeout, gives_up, content=body)
             except UnavailableError as problem:
+                left = ends_at - time.monotonic()
                 problems.append(str(problem))
                 if is_probed and isinstance(problem.__cause__, BrokenOffError):
                     turns.append((node, False))  # It may be only paused, and the others unable to serve.
@@ -178,6 +184,10 @@ def read_reply(node: str, response: httpx.Response) -> Any:
             return reply
         error, message = reply["error"], reply["error"]["message"]
     except (ValueError, KeyError, TypeError):
+        if response.status_code == 429:  # From a proxy that limits each client's rate.
+            seconds = response.headers.get("Retry-After", "")
+            details = {"retry_after_ms": 1000 * int(seconds)} if seconds.isdecimal() else {}
+            raise BusyError(429, details | {"code": "busy", "message": f"{node}: too many requests"}) from None
         raise UnavailableError(
             f"{node}: a reply with the status {response.status_code} is cut short, or is not Peerlog's"
         ) from None

@@ -7,8 +7,9 @@ import tempfile
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import ExitStack
 from dataclasses import dataclass, field
-from datetime import date, datetime
+from datetime import date, datetime, time
 from decimal import Decimal
+from enum import Enum
 from numbers import Real
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, TypeAlias
@@ -77,17 +78,31 @@ def write_frame(frame: "pandas.DataFrame", cleanup: ExitStack) -> IO[bytes]:
         frame = frame.reset_index(level=levels)
     # A column's own array keeps a float32 from being widened into other digits.
     columns = [column.array if column.dtype != "float32" else column.to_numpy() for _, column in frame.items()]
+    have_times = [any(map(has_time_of_day, column)) for column in columns]
     text = io.TextIOWrapper(cleanup.enter_context(tempfile.TemporaryFile()), encoding="utf-8", newline="")
-    print(*(quoted(str(name)) for name in frame.columns), sep=",", file=text)
+    print(*(quoted(name if isinstance(name, str) else str(name)) for name in frame.columns), sep=",", file=text)
     for row, blanks in zip(zip(*columns, strict=True), frame.isna().to_numpy(), strict=False):
-        print(*("" if blank else cell(value) for value, blank in zip(row, blanks, strict=True)), sep=",", file=text)
+        cells = zip(row, blanks, have_times, strict=True)
+        print(*("" if blank else cell(value, has_times) for value, blank, has_times in cells), sep=",", file=text)
     return text.detach()
 
 
-def cell(value: object) -> str:
-    """Only a text has quotes, so only a text is read in the mapping file's style of numbers."""
+def has_time_of_day(value: object) -> bool:
+    # NaT is a datetime too, and equals nothing.
+    return isinstance(value, datetime) and value == value and value.time() != time()
+
+
+def cell(value: object, column_has_times: bool) -> str:
+    """Only a text has quotes, so only a text is read in the mapping file's style of numbers.
+
+    Times are written as `to_csv` writes them. The node drops the time of day where it reads a day.
+    """
+    if isinstance(value, Enum):
+        value = value.value
     if isinstance(value, datetime) and value.tzinfo:
         return value.isoformat()
+    if isinstance(value, datetime) and column_has_times:
+        return value.isoformat(" ")
     if isinstance(value, date | Real | Decimal) and not isinstance(value, bool):
         return plain_text(value)
     if isinstance(value, bytes | bytearray | memoryview):
@@ -95,7 +110,7 @@ def cell(value: object) -> str:
         return quoted(bytes(value).decode(errors="replace"))
     if isinstance(value, Collection) and not isinstance(value, str):
         raise TypeError(f"{value!r} is not one value; give each a row of its own, or drop its column")
-    return quoted(str(value))
+    return quoted(value if isinstance(value, str) else str(value))
 
 
 def quoted(text: str) -> str:

@@ -62,6 +62,13 @@ def test_a_busy_node_is_waited_for_but_not_for_ever(demo):
         assert connect(demo, url).query("?- X = 1.").rows == [(1,)]
 
 
+def test_a_proxys_429_is_waited_for_too(demo):
+    with relay(demo, demo.primary, [(429, b"<html>")] * 2) as (url, _):
+        with pytest.raises(peerlog.BusyError):
+            connect(demo, url, busy_wait=0).query("?- X = 1.")
+        assert connect(demo, url).query("?- X = 1.").rows == [(1,)]
+
+
 def test_a_refused_query_is_asked_again_only_within_its_deadline(demo):
     with relay(demo, demo.primary, [BUSY] * 30) as (url, _), pytest.raises(peerlog.BusyError):
         connect(demo, url).query("?- X = 1.", deadline=2)

@@ -1,5 +1,6 @@
-from datetime import date
+from datetime import date, datetime
 from decimal import Decimal
+from enum import Enum
 
 import pandas
 import peerlog
@@ -82,3 +83,20 @@ def test_a_frame_keeps_its_values_and_its_index_under_any_mapping(acme, tmp_path
         report = acme.load(frames, mapping=tmp_path / "erp.conf", dry_run=True)
         added = {row[1]: row[3] for row in report.relations["bom"]["sample_added"]}
         assert added == {"GEHÄUSE": Decimal("1.125"), "B": Decimal("1125.5")}
+
+
+def test_an_enum_is_its_value_and_a_time_is_whole_in_a_text(acme):
+    class Standard(str, Enum):  # noqa: UP042
+        AEROSPACE = "AS9120"
+
+    times = [datetime(2026, 3, 2, 16, 40), datetime(2026, 3, 3)]
+    for names, saved in [([Standard.AEROSPACE], ["AS9120"]), (times, ["2026-03-02 16:40:00", "2026-03-03 00:00:00"])]:
+        frame = pandas.DataFrame({"name": pandas.Series(names, dtype=object)})
+        added = acme.load({"standard": frame}, dry_run=True).relations["standard"]["sample_added"]
+        assert sorted(name for (name,) in added) == saved
+
+
+def test_a_time_is_cut_where_a_day_is_read(acme):
+    frame = pandas.DataFrame({"part": ["K-7731"], "standard": "EN 9100", "expires": datetime(2099, 1, 2, 16, 40)})
+    added = acme.load({"certificate": frame}, dry_run=True).relations["certificate"]["sample_added"]
+    assert added[0][2] == {"date": "2099-01-02"}
