@@ -1,10 +1,8 @@
 # B3264: Java's warnings land among a command's rows
 
-- Status: open
+- Status: mended
 - Promises: P211
 - Tests: contracts/javas_warning_lands_among_the_rows.py
-- Kind: answer
-- Symptom: Java's warnings land among a command's rows.
 
 ## How it showed
 
@@ -12,3 +10,7 @@ An independent review of the code against outside contracts found it at 55954b78
 
 - Two PID namespaces that share `/tmp` get one with no option set. It would spoil `token create > nightly.token`.
 - Fix: `-Xlog:disable -Xlog:all=warning:stderr` in the launcher.
+
+## Fix
+
+The launcher sends all of Java's own log to standard error.

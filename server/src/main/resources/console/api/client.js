@@ -6,7 +6,8 @@ import { readOnlyToken } from "./token.js";
 /** The node said no. Carries the API's `code`, `line` and `column` if there is a place, and all its `details`. */
 export class Refusal extends Error {
   constructor(response, details = {}) {
-    const { code, message, line, column } = details;
+    // A proxy that limits each client's rate has its own words.
+    const { code = response.status === 429 ? "busy" : undefined, message, line, column } = details;
     super(message ?? `The node answered with HTTP status ${response.status}.`);
     Object.assign(this, { code, line, column });
     this.details = details;

@@ -1,7 +1,9 @@
 package org.peerlog.client;
 
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * When to ask a refused query again. The Python client and the console have the same rule. See
@@ -16,6 +18,24 @@ public final class Backoff {
   private static final long LEAST_PAUSE_MILLIS = 100;
 
   private Backoff() {}
+
+  /** Sleeps for the next {@link #pause}. Returns false, at once, if the refusal stands. */
+  static boolean waitOut(Duration retryAfter, long startNanos, Duration deadline)
+      throws InterruptedIOException {
+    Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
+    double draw = ThreadLocalRandom.current().nextDouble();
+    Optional<Duration> pause = pause(retryAfter, waited, deadline, draw);
+    if (pause.isEmpty()) {
+      return false;
+    }
+    try {
+      Thread.sleep(pause.get());
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
 
   /**
    * Empty if the refusal stands.

@@ -151,14 +151,34 @@ public final class PeerClient {
 
   /** Proves one row of a query's answer. Give the query {@link Query#repeating} that answer. */
   public Proof why(Query query, List<?> row) throws IOException {
-    Map<String, Object> body = query.body();
-    body.put("row", row);
-    return Proof.of(parse(copies.read(about("/why", query, body))).path("proof"));
+    return Proof.of(askAbout("/why", query, Map.of("row", row)).path("proof"));
   }
 
   /** The {@code plan} by which the peer would answer a query, and its {@code warnings}. */
   public JsonNode explain(Query query) throws IOException {
-    return parse(copies.read(about("/explain", query, query.body())));
+    return askAbout("/explain", query, Map.of());
+  }
+
+  /** After a 429 it asks again with the time that is left, as a query does. */
+  private JsonNode askAbout(String path, Query query, Map<String, ?> more) throws IOException {
+    long startNanos = System.nanoTime();
+    for (Query timed = query; ; ) {
+      Map<String, Object> body = timed.body();
+      body.putAll(more);
+      try {
+        return parse(copies.read(about(path, timed, body)));
+      } catch (RefusedException e) {
+        if (e.status() != 429
+            || !asksAgain
+            || !Backoff.waitOut(e.exactRetryAfter(), startNanos, query.deadline())) {
+          throw e;
+        }
+        timed = query.within(query.deadline().minusNanos(System.nanoTime() - startNanos));
+        if (timed.deadline().toMillis() <= 0) {
+          throw e; // The sleep has overrun.
+        }
+      }
+    }
   }
 
   /** The node may use the query's whole deadline before it begins to reply. */

@@ -7,9 +7,7 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * One query, tried at each copy in turn, and again after a 429, all within one deadline.
@@ -45,7 +43,8 @@ final class QueryCall {
 
   Outcome runPatiently() throws IOException {
     Outcome outcome = run(query.deadline());
-    while (outcome instanceof Outcome.Busy busy && hasWaitedOut()) {
+    while (outcome instanceof Outcome.Busy busy
+        && Backoff.waitOut(retryAfter, startNanos, query.deadline())) {
       turns = newTurns();
       Duration left = remaining();
       if (left.toMillis() <= 0) {
@@ -64,23 +63,6 @@ final class QueryCall {
     return allowed.compareTo(query.deadline().dividedBy(4)) < 0
         && outcome instanceof Outcome.Incomplete(Verdict verdict)
         && verdict.missing().stream().anyMatch(each -> each.reason().equals("deadline"));
-  }
-
-  /** False, at once, if the wait would leave too little time. */
-  private boolean hasWaitedOut() throws InterruptedIOException {
-    Duration waited = query.deadline().minus(remaining());
-    double draw = ThreadLocalRandom.current().nextDouble();
-    Optional<Duration> pause = Backoff.pause(retryAfter, waited, query.deadline(), draw);
-    if (pause.isEmpty()) {
-      return false;
-    }
-    try {
-      Thread.sleep(pause.get());
-      return true;
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted");
-    }
   }
 
   Outcome run(Duration allowed) throws IOException {

@@ -249,6 +249,27 @@ class PeerClientTest {
   }
 
   @Test
+  void aProofIsAskedForAgainWithTheTimeThatIsLeft() throws IOException {
+    List<Long> allowed = new CopyOnWriteArrayList<>();
+    URI busyAtFirst =
+        node(
+            exchange -> {
+              allowed.add(
+                  Json.MAPPER.readTree(exchange.getRequestBody()).path("deadline_ms").asLong());
+              allowed.remove(Long.valueOf(0)); // A probe.
+              reply(
+                  exchange,
+                  allowed.size() < 2 ? 429 : 404,
+                  "{\"error\":{\"code\":\"not_found\",\"retry_after_ms\":100}}");
+            });
+
+    assertThatThrownBy(() -> client(busyAtFirst).why(Query.of("?- q."), List.of()))
+        .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.status()).isEqualTo(404));
+    assertThat(allowed).hasSize(2).startsWith(30_000L);
+    assertThat(allowed.getLast()).isLessThanOrEqualTo(29_900);
+  }
+
+  @Test
   void aRefusalStandsIfWaitingItOutWouldLeaveLittleTime() throws IOException {
     Query brief = Query.of("?- q.").within(Duration.ofMillis(3100));
 

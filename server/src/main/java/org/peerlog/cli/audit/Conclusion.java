@@ -22,9 +22,15 @@ record Conclusion(Kind kind, String sentence) {
   }
 
   static Conclusion of(AuditRecord record) {
+    if (isJudged(record) && !record.isComplete()) {
+      String found = RecordCounts.findingsSoFar(record.columns(), record.rows());
+      return new Conclusion(
+          Kind.INCOMPLETE, "INCOMPLETE, so there is no result. It has " + found + ".");
+    }
     return of(record, RecordCounts.of(record));
   }
 
+  /** It counts findings that are in doubt too, as the first two layouts of a report do. */
   static Conclusion of(AuditRecord record, RecordCounts counted) {
     String counts = isJudged(record) ? words(counted) : Screen.count(record.rows().size(), "row");
     if (!record.isComplete()) {

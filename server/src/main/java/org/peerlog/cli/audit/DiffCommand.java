@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.peer.trust.TrustException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -15,7 +16,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:The rows are the same.",
-      "5:They differ.",
+      "5:They differ, or a record has been changed since it was signed.",
       "3:A record is incomplete, so the comparison may mislead.",
       "2:The files are not records, or have different columns."
     })
@@ -30,6 +31,9 @@ public final class DiffCommand implements Callable<Integer> {
   public Integer call() {
     AuditRecord before = AuditRecord.read(oldFile);
     AuditRecord after = AuditRecord.read(newFile);
+    if (!isAsSigned(oldFile, before) || !isAsSigned(newFile, after)) {
+      return Exit.DIFFERENT;
+    }
     List<List<Object>> later = before.comparable(after.columns(), after.rows());
     if (later == null) {
       throw Failure.badInput(
@@ -61,6 +65,20 @@ public final class DiffCommand implements Callable<Integer> {
       return Exit.INCOMPLETE;
     }
     return difference.isEmpty() ? Exit.OK : Exit.DIFFERENT;
+  }
+
+  private static boolean isAsSigned(Path file, AuditRecord record) {
+    if (record.signature() == null) {
+      Screen.note("Note: %s is not signed, so it could have been changed.".formatted(file));
+      return true;
+    }
+    try {
+      var _ = record.checkSignature();
+      return true;
+    } catch (TrustException e) {
+      Screen.note(Screen.harmless("NOT VERIFIED: %s: %s.".formatted(file, e.getMessage())));
+      return false;
+    }
   }
 
   private static String changedPeers(AuditRecord before, AuditRecord after) {

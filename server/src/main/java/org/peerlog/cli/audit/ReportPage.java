@@ -21,10 +21,11 @@ import org.peerlog.peer.trust.TrustException;
  *
  * <p>Invariant: the page follows from the record alone, so it is checked by making it again.
  * Reports are kept for years: a change to any of its text needs a new {@link #LAYOUT}, beside the
- * earlier ones. The first counts rows, and takes those that expire for passes.
+ * earlier ones. The first counts rows, and takes those that expire for passes. The second counts
+ * the findings of an incomplete answer that are in doubt.
  */
 final class ReportPage {
-  private static final int LAYOUT = 2;
+  private static final int LAYOUT = 3;
   private static final String RECORD_START = "<script type=\"application/json\" id=\"record\">\n";
   private static final String RECORD_END = "</script>";
   private static final int PRODUCT_LIST_CHARACTERS = 400;
@@ -88,7 +89,7 @@ final class ReportPage {
     String page = text.replace("\r\n", "\n");
     int start = page.indexOf(RECORD_START);
     int end = page.lastIndexOf(RECORD_END);
-    int layout = page.contains(markOf(1)) ? 1 : LAYOUT;
+    int layout = page.contains(markOf(1)) ? 1 : page.contains(markOf(2)) ? 2 : LAYOUT;
     if (start < 0 || end < start || !page.contains(markOf(layout))) {
       throw Failure.badInput(
           name + " is not an audit record, nor a report that this release can read");
@@ -158,9 +159,11 @@ final class ReportPage {
 
   private void summary() {
     Conclusion conclusion =
-        layout == 1
-            ? Conclusion.of(record, new RecordCounts(count("finding"), count("accepted"), 0))
-            : Conclusion.of(record);
+        switch (layout) {
+          case 1 -> Conclusion.of(record, new RecordCounts(count("finding"), count("accepted"), 0));
+          case 2 -> Conclusion.of(record, RecordCounts.of(record));
+          default -> Conclusion.of(record);
+        };
     String kind = conclusion.kind().name().toLowerCase(Locale.ROOT);
     element("p class=\"result " + kind + "\"", conclusion.sentence());
     (record.warningOfDate() + record.warningOfVersions())

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.peerlog.cli.audit.RecordCounts;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Format;
@@ -62,8 +63,7 @@ public record AuditResult(
     if (!verdict.isComplete()) {
       outcome =
           "NO RESULT, since the audit is incomplete. It has "
-              + Screen.count(findings(), "finding")
-              + " so far";
+              + RecordCounts.findingsSoFar(columns, rows);
     } else if (findings() > 0) {
       outcome = "FAILED. FINDINGS: " + Screen.count(findings(), "row") + " " + flaw;
     } else {

@@ -18,7 +18,6 @@ import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
 import org.peerlog.supply.form.Findings;
-import org.peerlog.supply.form.Result;
 
 /** One of a node's forms, with a value for each of its parameters. The node works out its rows. */
 record Form(JsonNode saved, Map<String, String> values) {
@@ -76,7 +75,10 @@ record Form(JsonNode saved, Map<String, String> values) {
     }
     JsonNode flag = saved.path("flag");
     long rows = verdict.findings() instanceof Long judged ? judged : flagged(flag, answer);
-    long findings = isComplete || verdict.findings() == null ? rows : settled(answer);
+    long findings =
+        isComplete || verdict.findings() == null
+            ? rows
+            : RecordCounts.settledFindings(answer.columns(), answer.rows());
     String atLeast = isComplete ? "" : "at least ";
     var words = new StringJoiner(" ");
     if (findings > 0 && saved.has("recall")) {
@@ -102,20 +104,6 @@ record Form(JsonNode saved, Map<String, String> values) {
     return isComplete && answer.rows().isEmpty() && !answer.columns().isEmpty()
         ? "No rows: " + saved.path("empty").asText("check what you typed") + "."
         : null;
-  }
-
-  /** The findings of an incomplete answer that the complete one would have too. */
-  private static long settled(Answer answer) {
-    List<String> columns = answer.columns();
-    return RecordCounts.count(
-        columns,
-        answer.rows().stream()
-            .filter(
-                row ->
-                    Result.countOf(row.get(columns.indexOf(AuditResult.RESULT_COLUMN)))
-                        .equals("finding"))
-            .filter(row -> Findings.isSettled(columns, row))
-            .toList());
   }
 
   /** A node of 0.2.0 gives no count. Each of its rows that looks ahead is a finding, or expires. */

@@ -137,10 +137,11 @@ class SignedRecordTest {
 
   /** Never make these files again: they stand for those that regulators hold. */
   @Test
-  void aReportInTheFirstLayoutStillVerifies() {
+  void aReportInAnEarlierLayoutStillVerifies() {
     Path kept = Path.of("src/test/resources/org/peerlog/cli/audit");
-    run("verify", "--offline", "--ca", kept.resolve("ca.pem"), kept.resolve("layout-1.html"))
-        .expect(3);
+    for (String report : new String[] {"layout-1.html", "layout-2.html"}) {
+      run("verify", "--offline", "--ca", kept.resolve("ca.pem"), kept.resolve(report)).expect(3);
+    }
   }
 
   private Result report() {

@@ -1,6 +1,7 @@
 package org.peerlog.datalog.plan.compiler;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.ast.Declaration;
+import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.plan.Branch;
 import org.peerlog.datalog.plan.Callee;
@@ -46,8 +48,11 @@ public record Explanation(String plan, List<String> warnings) {
     Predicate<String> mayRead = Planner.readableAt(peer, program, current, isOwner);
     Planner text = own.forQuery(query, current, mayRead);
     writer.describe("the query", text.plan(query, Evidence.NONE));
+    // A query's planner also plans the relations that are derived from the peer's own rules.
+    Set<String> ofQuery = query.relations().stream().map(Relation::name).collect(toSet());
     Function<Goal, @Nullable Plan> visible =
-        goal -> text.plan(goal) instanceof Plan ofQuery ? ofQuery : isOwner ? own.plan(goal) : null;
+        goal ->
+            ofQuery.contains(goal.relation()) ? text.plan(goal) : isOwner ? own.plan(goal) : null;
     while (writer.unexplained.poll() instanceof Goal goal) {
       if (mayRead.test(goal.relation()) && own.modeRefusal(goal, current) instanceof String why) {
         writer.warnings.add("%s would deny a call: %s".formatted(peer, why));
