@@ -43,6 +43,11 @@ public interface ProgramExtension {
     return writtenNames(name).getFirst();
   }
 
+  /** All the written relations whose exports a call of this one needs, from that one on. */
+  default List<String> neededExports(String name) {
+    return List.of(writtenName(name));
+  }
+
   /** If its answers are packs of rows, the width of those rows for each written name in turn. */
   default List<Integer> packWidths(String name) {
     return List.of();
@@ -71,6 +76,11 @@ public interface ProgramExtension {
   /** Whether a count of the facts that a rule's skip scan reads there would betray a secret. */
   default boolean isScanSecret(Index index) {
     return false;
+  }
+
+  /** The column whose texts the store is to find by their folded keys through this index, or -1. */
+  default int foldedColumn(Index index) {
+    return -1;
   }
 
   /** What the owner of a peer with these rules must be told. */

@@ -11,6 +11,7 @@ import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.error.KindErrors;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Date;
+import org.peerlog.datalog.value.Folding;
 import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Kind;
 import org.peerlog.datalog.value.Numeric;
@@ -154,6 +155,9 @@ public final class Functions {
           case UPPER -> mapCodePoints(text(function, first), Character::toUpperCase);
           case TEXT -> first instanceof Text ? first : Value.of(first.toString());
           case TRIM -> trim(text(function, first).toString());
+          case FOLD -> Folding.keyOf(text(function, first));
+          case BEFORE -> halves(text(function, first), text(function, second))[0];
+          case AFTER -> halves(text(function, first), text(function, second))[1];
           case CONCAT -> concat(text(function, first).utf8(), text(function, second).utf8());
         };
     if (!SizeLimits.fits(result)) {
@@ -193,6 +197,17 @@ public final class Functions {
     return Character.isWhitespace(character)
         || Character.isSpaceChar(character)
         || character == NEXT_LINE;
+  }
+
+  /** What comes before the first such mark, and after it. With none, all comes before. */
+  private static Value[] halves(Text text, Text mark) {
+    String whole = text.toString();
+    int at = whole.indexOf(mark.toString());
+    return at < 0
+        ? new Value[] {text, Value.of("")}
+        : new Value[] {
+          Value.of(whole.substring(0, at)), Value.of(whole.substring(at + mark.toString().length()))
+        };
   }
 
   private static Value concat(byte[] first, byte[] second) {

@@ -89,8 +89,16 @@ public interface Snapshot {
   }
 
   /**
-   * Either of those, for judging a write. It is no sign of what queries will read, so it calls for
-   * no file that the write may spoil.
+   * At least the facts with that leading value whose text in the index's {@link Index#foldedColumn}
+   * has that folded key. The caller must drop any others.
+   */
+  default Page readFolded(Index index, Value lead, Value key) {
+    return read(index.folding(-1), new Value[] {lead});
+  }
+
+  /**
+   * A {@link #read} or a {@link #readDistinct}, for judging a write. It is no sign of what queries
+   * will read, so it calls for no file that the write may spoil.
    */
   default Page readForWrite(Index index, Value[] key, boolean isDistinct) {
     return isDistinct ? readDistinct(index, key) : read(index, key);

@@ -19,10 +19,21 @@ public final class Folding {
       Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\\t-\\r\\x1C-\\x1F\\x85]]");
   private static final Pattern SPACES = Pattern.compile("[\\p{Cc}\\p{Z}\\x{2800}]+");
 
+  /** It changes whenever the keys may, so that saved ones can be made anew. */
+  public static final int EDITION = 1 << 16 | UCharacter.getUnicodeVersion().getMajor();
+
   private Folding() {}
 
   public static Text keyOf(Text text) {
-    return Value.of(keyOf(text.toString()));
+    // Printable ASCII with no space is folded once for each lot and part, so it is spared ICU.
+    byte[] key = text.utf8().clone();
+    for (int i = 0; i < key.length; i++) {
+      if (key[i] <= ' ' || key[i] > '~') {
+        return Value.of(keyOf(text.toString()));
+      }
+      key[i] = (byte) Character.toUpperCase(key[i]);
+    }
+    return new Text(key);
   }
 
   /** It is empty for a blank, and may be longer than the text. */

@@ -33,8 +33,8 @@ class FoldingTest {
       if (Character.getType(point) != Character.SURROGATE) {
         Text text = Value.of(Character.toString(point));
         Value trimmed = Functions.apply(Function.TRIM, text, text);
-        Text key = Folding.keyOf(text);
-        assertThat(List.of((Text) Functions.apply(Function.UPPER, trimmed, trimmed), key))
+        Text key = Value.of(Folding.keyOf(text.toString()));
+        assertThat(List.of((Text) Functions.apply(Function.UPPER, trimmed, trimmed), key, text))
             .map(Folding::keyOf)
             .as("U+%X", point)
             .containsOnly(key);

@@ -140,9 +140,11 @@ public final class Exports {
 
   /** Says why {@link #plan} gave null. */
   public static Missing refusal(PeerContext peer, Goal goal, @Nullable Peer caller) {
-    String relation = ProgramExtension.installed().writtenName(goal.relation());
     Program current = peer.snapshot.currentProgram();
-    if (caller != null && !isExportedTo(peer, relation, caller)) {
+    for (String relation : ProgramExtension.installed().neededExports(goal.relation())) {
+      if (caller == null || isExportedTo(peer, relation, caller)) {
+        continue;
+      }
       if (doubted(peer, caller) instanceof Peer reader
           && isExported(peer, relation, export -> export instanceof Export.To)) {
         return peer.missing(

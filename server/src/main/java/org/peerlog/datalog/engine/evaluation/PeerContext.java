@@ -275,6 +275,9 @@ public final class PeerContext {
 
   Page read(Index index, Value[] key, boolean distinct) {
     try {
+      if (index.foldedColumn() >= 0) {
+        return snapshot.readFolded(index, key[0], key[1]);
+      }
       return distinct ? snapshot.readDistinct(index, key) : snapshot.read(index, key);
     } catch (UnreadableException _) {
       throw new FaultException(new FaultCause.CopyUnavailable(id));

@@ -28,7 +28,12 @@ public sealed interface Expression
     UPPER(Kind.TEXT, 1),
     TRIM(Kind.TEXT, 1),
     CONCAT(Kind.TEXT, 2),
-    TEXT(Kind.TEXT, 1);
+    TEXT(Kind.TEXT, 1),
+
+    // Only derived relations have these. The grammar has no word for them.
+    FOLD(Kind.TEXT, 1),
+    BEFORE(Kind.TEXT, 2),
+    AFTER(Kind.TEXT, 2);
 
     private final Kind kind;
     private final int arity;

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.ast.Expression;
+import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.datalog.memory.Fuel;
@@ -326,12 +327,16 @@ final class RuleCompiler {
 
   private void lookup(Declaration declaration, Literal.Atom atom, boolean negated) {
     IndexChoice choice = IndexChoice.best(declaration, atom, slots.bound());
-    List<Operand> key =
-        choice.index().columns().stream()
-            .limit(choice.keyWidth())
-            .map(column -> slots.operand(atom.arguments().get(column)))
-            .toList();
-    add(new Step.Lookup(choice.index(), new Operands(key), slots.match(atom.arguments()), negated));
+    Index index = choice.index();
+    Stream<Term> terms =
+        index.columns().stream().limit(choice.keyWidth()).map(atom.arguments()::get);
+    if (!negated
+        && FoldedLookup.of(declaration, atom, rest, slots.bound()) instanceof FoldedLookup folded) {
+      index = folded.index();
+      terms = Stream.of(folded.lead(), folded.key());
+    }
+    var key = new Operands(terms.map(slots::operand).toList());
+    add(new Step.Lookup(index, key, slots.match(atom.arguments()), negated));
     if (negated) {
       premises.absence(atom);
     } else {

@@ -117,6 +117,12 @@ final class RecordingSnapshot implements Snapshot {
   }
 
   @Override
+  public Page readFolded(Index index, Value lead, Value key) {
+    read.add(index.relation());
+    return stored.readFolded(index, lead, key);
+  }
+
+  @Override
   public boolean isEmpty(Index index) {
     read.add(index.relation());
     return stored.isEmpty(index);

@@ -6,6 +6,7 @@ import java.util.Set;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
+import org.peerlog.datalog.value.Folding;
 import org.peerlog.peer.store.rocks.database.Database;
 import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.peerlog.peer.store.rocks.facts.LeadSlashes;
@@ -26,6 +27,8 @@ record Progress(
     long newerHalf,
     long newerHalfBytes,
     long lastMac) {
+  private static final long HAS_SPELLINGS = (long) Folding.EDITION << Integer.SIZE;
+
   static Progress read(Database database) {
     byte[] bytes = database.get(MetadataKeys.PROGRESS.prefix());
     return bytes == null ? new Progress(0, 0, 1, 1, 0, 0) : decode(bytes);
@@ -58,11 +61,15 @@ record Progress(
 
   /**
    * Followed by the ids of the indexes that have no {@link LeadSlashes}. Release 0.3.0 does not
-   * read those, and its first write drops them, so they can't be stale.
+   * read those, and its first write drops them, so they can't be stale. So it is with the mark that
+   * the schema's indexes have all their {@code Spellings}, which release 0.4.0 takes for an id.
    */
-  byte[] encodeWithSlashes(Schema schema) {
+  byte[] encodeWithSlashes(Schema schema, boolean hasSpellings) {
     byte[] own = encode();
     var out = new ByteWriter(128).putRaw(own, 0, own.length);
+    if (hasSpellings) {
+      out.putVarint(HAS_SPELLINGS);
+    }
     for (StoredIndex index : schema.indexes()) {
       if (index.leadSlashes().hasNoneFrom(lastVersion)) {
         out.putVarint(index.id());
@@ -71,8 +78,8 @@ record Progress(
     return out.toArray();
   }
 
-  /** Tells the indexes what {@link #encodeWithSlashes} has saved. */
-  static void recallSlashes(Database database, Schema schema) {
+  /** Tells the indexes what {@link #encodeWithSlashes} has saved, and returns its mark. */
+  static boolean recallSlashes(Database database, Schema schema) {
     if (database.get(MetadataKeys.PROGRESS.prefix()) instanceof byte[] saved) {
       var in = new ByteReader(saved);
       long version = decode(in).lastVersion();
@@ -83,7 +90,9 @@ record Progress(
       schema.indexes().stream()
           .filter(index -> ids.contains((long) index.id()))
           .forEach(index -> index.leadSlashes().startWithNone(version));
+      return ids.contains(HAS_SPELLINGS);
     }
+    return false;
   }
 
   Progress appended(List<Entry> entries, long bytes, long logBudgetBytes, long keptAfter) {

@@ -153,12 +153,29 @@ final class Retention {
         from = sweep(index, from, oldest);
       }
     }
+    sweepSpellings();
     if (database.bytesBetween(MetadataKeys.space(1), MetadataKeys.space(Integer.MAX_VALUE))
         > WORTH_MERGING_BYTES) {
       database.compactions().mergeAll();
     }
     // Last, so that a sweep that was interrupted is repeated.
     database.clear(MetadataKeys.MARK.at(0), MetadataKeys.MARK.at(oldest + 1));
+  }
+
+  private void sweepSpellings() {
+    Schema newest = state.catalog().newest();
+    state.spellings().keepOnly(newest.indexes(), newest.nextId());
+    for (StoredIndex index : newest.indexes()) {
+      byte[] from = null;
+      do {
+        writing.lock();
+        try {
+          from = state.spellings().sweep(index, from);
+        } finally {
+          writing.unlock();
+        }
+      } while (from != null);
+    }
   }
 
   /** Sweeps one slice, and returns where the next starts. */

@@ -3,6 +3,7 @@ package org.peerlog.peer.store.rocks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Index;
@@ -19,6 +20,7 @@ import org.peerlog.peer.process.Heartbeat;
 import org.peerlog.peer.store.rocks.facts.Events;
 import org.peerlog.peer.store.rocks.facts.Scan;
 import org.peerlog.peer.store.rocks.facts.SortKeys;
+import org.peerlog.peer.store.rocks.facts.Spellings;
 import org.peerlog.peer.store.rocks.facts.StoredIndex;
 import org.peerlog.peer.store.rocks.read.ChangeFeed;
 import org.peerlog.peer.store.rocks.read.HashIndex;
@@ -152,6 +154,35 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
+  public Page readFolded(Index index, Value lead, Value key) {
+    StoredIndex stored = schema.index(index.ordinal());
+    if (!state.spellings().covers(stored)) {
+      return Snapshot.super.readFolded(index, lead, key);
+    }
+    return isKnownToLack(index, stored, KeyHashes.ofValue(lead))
+        ? checked(Page.EMPTY)
+        : readSpellings(index, lead, key, null);
+  }
+
+  private Page readSpellings(Index index, Value lead, Value key, byte @Nullable [] from) {
+    StoredIndex stored = schema.index(index.ordinal());
+    try {
+      Spellings.Found found = state.spellings().find(stored, lead, key, from);
+      if (!state.spellings().covers(stored)) {
+        throw new UnreadableException("the spellings of a dropped index have been swept", null);
+      }
+      List<Supplier<Page>> lookups = new ArrayList<>();
+      found.keys().forEach(each -> lookups.add(() -> read(index, each)));
+      if (found.resume() instanceof byte[] resume) {
+        lookups.add(() -> readSpellings(index, lead, key, resume));
+      }
+      return checked(Page.chain(lookups));
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  @Override
   public Page readForWrite(Index index, Value[] key, boolean isDistinct) {
     return read(index, key, isDistinct, /* isOfAQuery= */ false);
   }
@@ -252,9 +283,7 @@ final class RocksSnapshot implements Snapshot {
     if (key.length > 0) {
       int valueHash = KeyHashes.ofValue(key[0]);
       page =
-          schema.surveys().get(index.ordinal()) instanceof IndexSurvey seen
-                  && seen.lacks(valueHash)
-                  && isUnchanged(stored.keyHash(valueHash), seen.version)
+          isKnownToLack(index, stored, valueHash)
               ? Page.EMPTY
               : readHashIndex(stored, key, valueHash, distinct);
     }
@@ -262,6 +291,16 @@ final class RocksSnapshot implements Snapshot {
       byte[] prefix = Events.prefix(stored.id(), key);
       return scan(stored, Snapshot.keyHash(index, key), prefix, prefix, distinct, isOfAQuery);
     }
+    return checked(page);
+  }
+
+  private boolean isKnownToLack(Index index, StoredIndex stored, int valueHash) {
+    return schema.surveys().get(index.ordinal()) instanceof IndexSurvey seen
+        && seen.lacks(valueHash)
+        && isUnchanged(stored.keyHash(valueHash), seen.version);
+  }
+
+  private Page checked(Page page) {
     try {
       state.checkReadable(version);
       return page;

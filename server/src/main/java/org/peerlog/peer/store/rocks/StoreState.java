@@ -26,6 +26,7 @@ import org.peerlog.peer.store.rocks.database.LogDamagedException;
 import org.peerlog.peer.store.rocks.database.MetadataKeys;
 import org.peerlog.peer.store.rocks.facts.FactWriter;
 import org.peerlog.peer.store.rocks.facts.SlicedWriter;
+import org.peerlog.peer.store.rocks.facts.Spellings;
 import org.peerlog.peer.store.rocks.facts.StoredIndex;
 import org.peerlog.peer.store.rocks.read.ChangeFeed;
 import org.peerlog.peer.store.rocks.read.HashIndexes;
@@ -69,6 +70,7 @@ final class StoreState {
   private final SavedReaders savedReaders;
   private final Catalog catalog;
   private final UnfinishedWrite unfinished;
+  private final Spellings spellings;
   private final ChangeFeed feed;
   private final HashIndexes hashIndexes;
   private final ScanCache scans;
@@ -102,7 +104,12 @@ final class StoreState {
     this.catalog = new Catalog(database);
     this.unfinished = new UnfinishedWrite(database);
     this.progress = Progress.read(database);
-    Progress.recallSlashes(database, catalog.newest());
+    this.spellings = new Spellings(database);
+    if (Progress.recallSlashes(database, catalog.newest())) {
+      spellings.trust(catalog.newest().indexes());
+    } else if (spellings.cover(catalog.newest().indexes(), () -> {})) {
+      database.writeUnsynced(batch -> record(batch, progress));
+    }
     this.oldestVersion = progress.oldestVersion();
     this.firstVersion = progress.lastVersion();
     this.forgotten = Retention.forgotten(database);
@@ -205,6 +212,10 @@ final class StoreState {
 
   ScanCache scans() {
     return scans;
+  }
+
+  Spellings spellings() {
+    return spellings;
   }
 
   ChangeFeed feed() {
@@ -344,6 +355,8 @@ final class StoreState {
   private void appendRules(Entry entry, Program program) {
     Schema schema = catalog.newest().followedBy(program, entry.version());
     catalog.buildIndexes(schema, budget);
+    spellings.forgetFrom(catalog.newest().nextId());
+    var _ = spellings.cover(schema.indexes(), budget::checkWanted);
     Progress next =
         commit(
             List.of(entry),
@@ -356,10 +369,17 @@ final class StoreState {
   private void appendFacts(List<Entry> entries) {
     Schema schema = catalog.newest();
     var writer = new FactWriter(database, oldestVersion, entries.getFirst().version());
-    for (Entry entry : entries) {
-      addEvents(writer, schema, factsOf(entry, schema), entry.version());
+    List<Change.Facts> all = entries.stream().map(entry -> factsOf(entry, schema)).toList();
+    for (int i = 0; i < all.size(); i++) {
+      addEvents(writer, schema, all.get(i), entries.get(i).version());
     }
-    Progress next = commit(entries, writer::writeTo);
+    Progress next =
+        commit(
+            entries,
+            batch -> {
+              writer.writeTo(batch);
+              all.forEach(facts -> addSpellings(batch, facts));
+            });
     feed.add(writer.events(), next.lastVersion());
     progress = next;
   }
@@ -384,6 +404,13 @@ final class StoreState {
       catalog.newest().indexes(rows.relation()).forEach(index -> writer.add(index, rows));
     }
     writer.flush();
+    addSpellings(batch, facts);
+  }
+
+  private void addSpellings(AtomicWrite batch, Change.Facts facts) {
+    for (FactRows rows : facts.parts()) {
+      catalog.newest().indexes(rows.relation()).forEach(index -> spellings.add(batch, index, rows));
+    }
   }
 
   List<byte[]> trialOf(Entry entry) {
@@ -570,6 +597,8 @@ final class StoreState {
 
   private void record(AtomicWrite batch, Progress next) {
     log.trim(batch, progress.firstLogged(), next.firstLogged());
-    batch.put(MetadataKeys.PROGRESS.prefix(), next.encodeWithSlashes(catalog.newest()));
+    batch.put(
+        MetadataKeys.PROGRESS.prefix(),
+        next.encodeWithSlashes(catalog.newest(), spellings.isWhole()));
   }
 }

@@ -32,6 +32,8 @@ public enum MetadataKeys {
   HASH_INDEXES('h'),
   /** The one list of the indexes that an {@code UnfinishedWrite} has reached. */
   UNFINISHED('u'),
+  /** By index, leading value and folded key: one of the {@code Spellings}. */
+  SPELLING('k'),
   /** By version and MAC: an entry. These alone are in the log's column family. */
   ENTRY('l');
 

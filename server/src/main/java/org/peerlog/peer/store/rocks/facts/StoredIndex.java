@@ -3,6 +3,8 @@ package org.peerlog.peer.store.rocks.facts;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
+import org.peerlog.datalog.language.ProgramExtension;
+import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.store.KeyHashes;
 import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.datalog.value.ByteReader;
@@ -16,6 +18,7 @@ public final class StoredIndex {
   private final int relationHash;
   private final int[] columns;
   private final List<Type> types;
+  private final int foldedPlace;
   private final LeadSlashes leadSlashes = new LeadSlashes();
 
   /**
@@ -27,6 +30,8 @@ public final class StoredIndex {
     this.relationHash = KeyHashes.ofRelation(relation);
     this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
     this.types = types;
+    foldedPlace =
+        columns.indexOf(ProgramExtension.installed().foldedColumn(new Index(0, relation, columns)));
   }
 
   public int id() {
@@ -39,6 +44,11 @@ public final class StoredIndex {
 
   public LeadSlashes leadSlashes() {
     return leadSlashes;
+  }
+
+  /** The place in this index of the column that has {@link Spellings}, or -1. */
+  int foldedPlace() {
+    return foldedPlace;
   }
 
   public int arity() {
