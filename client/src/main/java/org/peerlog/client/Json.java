@@ -1,7 +1,6 @@
 package org.peerlog.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -20,7 +19,11 @@ final class Json {
               JsonMapper.builder(
                   JsonFactory.builder()
                       .streamReadConstraints(
-                          StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                          Values.factory()
+                              .streamReadConstraints()
+                              .rebuild()
+                              .maxNestingDepth(MAX_DEPTH)
+                              .build())
                       .build()))
           .build();
 

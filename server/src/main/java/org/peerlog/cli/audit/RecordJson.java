@@ -24,7 +24,7 @@ import org.peerlog.peer.record.RecordHead;
 /** An audit record as a file: one row a line, so that ordinary tools can search and compare it. */
 final class RecordJson {
   private static final ObjectMapper JSON =
-      Values.configure(JsonMapper.builder())
+      Values.configure(JsonMapper.builder(Values.factory()))
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();

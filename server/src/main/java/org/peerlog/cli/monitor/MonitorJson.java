@@ -12,11 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.peerlog.client.Values;
 
 /** How the monitor's records are written in its files. */
 final class MonitorJson {
   static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(Values.factory())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
