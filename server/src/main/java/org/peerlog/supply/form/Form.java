@@ -49,9 +49,10 @@ public interface Form {
   }
 
   /**
+   * @param mayRead whether the asker may read a relation. A refusal must tell of no other
    * @throws IllegalArgumentException if the asked peer's facts leave the form no meaning
    */
-  default void check(Snapshot origin) {}
+  default void check(Snapshot origin, Predicate<String> mayRead) {}
 
   default String name() {
     return saved().name();

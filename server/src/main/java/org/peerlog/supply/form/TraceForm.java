@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.Spliterators;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,10 +17,10 @@ import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.store.Page;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Date;
+import org.peerlog.datalog.value.Folding;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
-import org.peerlog.supply.rules.TraceRules;
 import org.peerlog.supply.trace.Recalls;
 import org.peerlog.supply.trace.Screen;
 import org.peerlog.supply.trace.Trace;
@@ -47,7 +48,7 @@ record TraceForm(SavedQuery saved) implements Form {
 
   private Value given(String parameter) {
     Value value = saved.value(parameter);
-    if (TraceRules.keyOf(value).equals(Evidence.BLANK)) {
+    if (Folding.keyOf(value.toString()).isEmpty()) {
       throw saved.invalid("needs a %s that is not blank".formatted(parameter));
     }
     return value;
@@ -66,19 +67,20 @@ record TraceForm(SavedQuery saved) implements Form {
 
   /** With no list to hold them against, any values would pass. Rules are heeded at the verdict. */
   @Override
-  public void check(Snapshot origin) {
+  public void check(Snapshot origin, Predicate<String> mayRead) {
     if (!isScreen()
+        || !mayRead.test("restricts")
         || !(origin.program().relation("restricted") instanceof Relation table)
         || table.declaration() == null
         || !table.rules().isEmpty()) {
       return;
     }
-    Value topic = TraceRules.keyOf(given("topic"));
+    String topic = Folding.keyOf(given("topic").toString());
     Page page = origin.read(table.declaration().indexes().getFirst(), Value.NONE);
     for (; ; page = page.rest().get()) {
       for (int row = 0; row < page.rows(); row++) {
         if (page.cells()[row * table.arity()] instanceof Text each
-            && TraceRules.keyOf(each).equals(topic)) {
+            && Folding.keyOf(each.toString()).equals(topic)) {
           return;
         }
       }

@@ -41,7 +41,11 @@ public final class SlipGate {
           new WaiverCheck());
   private static final List<GateCheck> OF_TRACES =
       Stream.of(
-              Stream.of(new TraceTablesCheck(), new CoveredDeclarationCheck(), new TopicCheck()),
+              Stream.of(
+                  new BillHistory(),
+                  new TraceTablesCheck(),
+                  new CoveredDeclarationCheck(),
+                  new TopicCheck()),
               Stream.of(TraceTable.values()).flatMap(TraceTable::checks),
               Stream.of(new NoticeMakerCheck(), new NoticeLotCheck(), new NoticeDayCheck()))
           .<GateCheck>flatMap(some -> some)

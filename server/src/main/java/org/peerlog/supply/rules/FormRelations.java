@@ -111,11 +111,23 @@ public final class FormRelations implements ProgramExtension {
     if (isOfTwins(name) && name.length() > ON_DAY.length()) {
       return List.of(name.substring(ON_DAY.length()));
     }
-    if (TraceRules.SHOWN.get(name) instanceof List<String> shown) {
+    if (TraceRules.shownBy(name) instanceof List<String> shown) {
       return shown;
     }
     return DossierRules.SHOWN.getOrDefault(
         name, List.of(name.equals(IS_DATED) ? "accepted" : name));
+  }
+
+  @Override
+  public List<String> neededExports(String name) {
+    return TraceRules.neededExports(name) instanceof List<String> needed
+        ? needed
+        : ProgramExtension.super.neededExports(name);
+  }
+
+  @Override
+  public int foldedColumn(Index index) {
+    return TraceRules.foldedColumn(index);
   }
 
   /** For a dossier, how many columns it packs of the first of its {@link #writtenNames}. */

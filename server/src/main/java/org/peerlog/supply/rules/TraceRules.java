@@ -1,19 +1,28 @@
 package org.peerlog.supply.rules;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Expression;
+import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.datalog.plan.Functions;
+import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
 
 /**
@@ -28,15 +37,27 @@ import org.peerlog.datalog.value.Value;
  *    (maker, value's key, value, until)
  * </pre>
  *
+ * <p>The rules are in {@code trace.dl}. A part whose number begins with {@link #GROUP} is no real
+ * one, but a group of lines that lots share. A notice for the part {@code GROUP} itself only names
+ * a non-member from which the record's part is bought.
+ *
  * <p>Invariant: they are exported only to those who may read the part's bill and its evidence. So a
  * member that has narrowed those need do nothing more.
  */
 public final class TraceRules {
+  public static final String GROUP = "\u001F";
+
+  /** How the tag of a group of lines that have left begins. */
+  public static final String CHANGE = GROUP + "0";
+
+  /** In a group's number, it parts the tag from the real number. */
+  public static final String END_OF_TAG = "\u001E";
+
   /** The basis of every part whose maker's rules lack the tables. */
   public static final String NOT_UPGRADED = "not upgraded";
 
   /** The peer's own relations that each exported one shows. */
-  static final Map<String, List<String>> SHOWN =
+  private static final Map<String, List<String>> SHOWN =
       Map.of(
           "form__lots", List.of("source", "lot_input"),
           "form__lot", List.of("component", "lot_input", "notice"),
@@ -47,6 +68,18 @@ public final class TraceRules {
           "form__declaration", List.of("component", "declaration"),
           "form__declares", List.of("component", "declaration"),
           "form__basis", List.of("evidence"));
+
+  /** Those that tell of the starts, and the relation whose export each has. */
+  private static final Map<String, String> OF_STARTS =
+      Map.of(
+          "form__start_maker", "bought_only",
+          "form__is_foreign", "bought_only",
+          "form__shipped", "shipped",
+          "form__is_unrecorded", "shipped");
+
+  private static final List<String> BILLS = List.of("source", "component", "evidence");
+  private static final List<String> FOR_DETAILS =
+      List.of("bom", "outside", "basis", "bill_changes");
 
   static final Map<String, List<Integer>> PACK_WIDTHS =
       Map.of("form__lot", List.of(3, 6, 5), "form__declared", List.of(3, 6, 4));
@@ -66,140 +99,18 @@ public final class TraceRules {
   private static final String CONTENT =
       "form__content(P, L, C, S, M, K, W, Is), C = C, S = S, M = M, K = K, W = W, Is = Is";
 
-  /**
-   * A key never begins with a space, so a lot that does stands for a start, and leads only to
-   * itself. The walk then visits each start as it does any lot, and no table has to work out its
-   * record.
-   *
-   * <p>Each {@code max} stands for the packing fold, as in {@link DossierRules}. {@code
-   * form__ever_input} is two skip scans, so its cost does not grow with the part's lots.
-   */
   private static final Program RULES =
-      FormRelations.parseForFree(
-          """
-          form__lots(P, L, C, K, M) :- form__step(P, L, C, K, M).
-          form__lots(P, L, X, Y, Z) :- form__step(P, L, C, K, M), form__lots@M(C, K, X, Y, Z).
-          form__parts(P, C, M) :- form__step(P, "*", C, _, M).
-          form__parts(P, X, Z) :- form__step(P, "*", C, _, M), form__parts@M(C, X, Z).
-          form__step(P, L, P, K, self) :- starts_with(L, " "), K = trim(L).
-          form__step(P, L, C, K, M) :- not starts_with(L, " "), CONTENT.
-          form__holds(P, L, C, S, K) :- CONTENT.
+      FormRelations.parseForFree(text().replace("CONTENT", CONTENT));
 
-          form__bill_line(P, C, S, M) :- component(P, C, M, _, S).
-          form__bill_line(P, C, M, M) :- form__own_source(P, C, M).
-          form__own_source(P, C, M) :- source(P, C, M).
-          form__content(P, "*", C, S, M, "*", "*", 2) :- form__bill_line(P, C, S, M).
-          form__content(P, L, C, S, M, "*", "*", 2) :-
-              L != "*", form__bill_line(P, C, S, M), not form__recorded(P, L, C, S, _).
-          form__content(P, L, C, S, M, K, W, Is) :-
-              L != "*", form__recorded(P, L, C, S, W), form__answers_for(S, M), form__is_line(P, C, S, Is),
-              K = upper(trim(W)).
-          form__content(P, L, C, S, M, "*", "*", 0) :-
-              form__has_no_inputs(P, L), form__ever_input(P, C, S), not form__bill_line(P, C, S, _),
-              form__answers_for(S, M).
-          form__is_line(P, C, S, 1) :- form__bill_line(P, C, S, _).
-          form__is_line(P, C, S, 0) :- not form__bill_line(P, C, S, _).
-          form__has_no_inputs(_P, "*").
-          form__has_no_inputs(P, L) :- L != "*", not form__has_inputs(P, L).
-          form__has_inputs(P, L) :- form__recorded(P, L, C, S, W), C = C, S = S, W = W.
-          form__untraced(P, L, C, S, M) :- CONTENT, Is > 1.
-          form__marked_input(P, L, C, S, M, K, W, Is) :- CONTENT, Is < 2.
-          form__recorded(P, L, C, S, W) :- lot_input(P, L, C, S, W).
-          form__recorded(P, L, C, S, W) :- lot_spelling(P, L, Written), lot_input(P, Written, C, S, W).
-          form__ever_input(P, C, S) :- lot_input(P, _, C, _, _), lot_input(P, _, C, S, _).
-          form__answers_for(S, self) :- outside(S).
-          form__answers_for(S, S) :- not outside(S).
+  /** Each is written as an atom, whose last argument is the result. */
+  private static final Map<String, Expression.Function> FUNCTIONS =
+      Map.of(
+          "fold", Expression.Function.FOLD,
+          "before", Expression.Function.BEFORE,
+          "after", Expression.Function.AFTER);
 
-          form__basis(P, B) :- basis(P, B), not form__is_outdated(P).
-          form__basis(P, outdated) :- form__is_outdated(P).
-          form__is_outdated(P) :- bill_changes(P, Day), Day <= today.
-
-          form__notice(P, L, Id, P, M, K, Kind) :-
-              form__current(P, M, Id, K, Kind), form__answers_for(M, self), form__may_be(L, K).
-          form__notice(P, L, Id, C, Maker, Key, Kind) :-
-              CONTENT, form__current(C, Maker, Id, Key, Kind), form__names(S, Maker), form__may_be(K, Key).
-          form__names(S, Maker) :- Maker = S.
-          form__names(S, self) :- outside(S).
-          form__current(P, M, Id, K, Kind) :- notice(Id, P, M, Lot, Kind, Day), Day <= today, K = upper(trim(Lot)).
-          form__may_be(L, K) :- L = K.
-          form__may_be("*", _K).
-          form__may_be(_L, "*").
-
-          form__declaration(P, T, M, K, V, U) :- form__stated(P, T, M, K, V, U).
-          form__declaration(P, T, M, K, V, U) :-
-              form__lacks_own(P, T), form__supplier(P, M), not form__stated(P, T, M, _, _, _),
-              form__stated("*", T, M, K, V, U).
-          form__lacks_own(P, T) :- not form__stated(P, T, self, _, _, _).
-          form__declares(P, T, M) :- form__declaration(P, T, M, _, _, U), U >= today.
-          form__stated(P, T, M, K, V, U) :-
-              declaration(P, M, Topic, V, U, _), T = upper(trim(Topic)), K = upper(trim(V)).
-          form__supplier(_P, self).
-          form__supplier(P, S) :- bom(_, P, S, _), outside(S).
-          form__supplier(P, S) :- lot_input(_, _, P, S, _), outside(S).
-
-          form__contents(P, L, Lines, Inputs) :-
-              Lines = max { C, S, M : form__untraced(P, L, C, S, M) },
-              Inputs = max { C2, S2, M2, K, W, B : form__marked_input(P, L, C2, S2, M2, K, W, B) }.
-          form__lot_packs(P, L, A, B, N) :-
-              form__contents(P, L, A, B), N = max { Id, C, M, K, Kind : form__notice(P, L, Id, C, M, K, Kind) }.
-          form__lot(P, 0, A, B, N, Basis, "", "", L) :- form__lot_packs(P, L, A, B, N), form__basis(P, Basis).
-          form__lot(P, 1, C, S, M, "", "", "", L) :-
-              form__lot_packs(P, L, A, B, N), A != text(A), B = B, N = N, form__untraced(P, L, C, S, M).
-          form__lot(P, 2, C, S, M, K, W, Is, L) :-
-              form__lot_packs(P, L, A, B, N), B != text(B), A = A, N = N, form__marked_input(P, L, C, S, M, K, W, Is).
-          form__lot(P, 3, Id, C, M, K, Kind, "", L) :-
-              form__lot_packs(P, L, A, B, N), N != text(N), A = A, B = B, form__notice(P, L, Id, C, M, K, Kind).
-          form__part_packs(P, T, A, B, N) :-
-              form__contents(P, "*", A, B), N = max { M, K, V, U : form__declaration(P, T, M, K, V, U) }.
-          form__declared(P, 0, A, B, N, Basis, "", "", T) :- form__part_packs(P, T, A, B, N), form__basis(P, Basis).
-          form__declared(P, 1, C, S, M, "", "", "", T) :-
-              form__part_packs(P, T, A, B, N), A != text(A), B = B, N = N, form__untraced(P, "*", C, S, M).
-          form__declared(P, 2, C, S, M, K, W, Is, T) :-
-              form__part_packs(P, T, A, B, N), B != text(B), A = A, N = N,
-              form__marked_input(P, "*", C, S, M, K, W, Is).
-          form__declared(P, 3, M, K, V, U, "", "", T) :-
-              form__part_packs(P, T, A, B, N), N != text(N), A = A, B = B, form__declaration(P, T, M, K, V, U).
-
-          .mode form__lots(+, +, ?, ?, ?).
-          .mode form__parts(+, ?, ?).
-          .mode form__step(+, +, ?, ?, ?).
-          .mode form__holds(+, +, ?, ?, ?).
-          .mode form__bill_line(+, ?, ?, ?).
-          .mode form__own_source(+, ?, ?).
-          .mode form__untraced(+, +, ?, ?, ?).
-          .mode form__content(+, +, ?, ?, ?, ?, ?, ?).
-          .mode form__is_line(+, +, +, ?).
-          .mode form__has_no_inputs(+, +).
-          .mode form__names(+, +).
-          .mode form__marked_input(+, +, ?, ?, ?, ?, ?, ?).
-          .mode form__answers_for(+, ?).
-          .mode form__basis(+, ?).
-          .mode form__is_outdated(+).
-          .mode form__notice(+, +, ?, ?, ?, ?, ?).
-          .mode form__may_be(+, +).
-          .mode form__declaration(+, +, ?, ?, ?, ?).
-          .mode form__lacks_own(+, +).
-          .mode form__declares(+, +, ?).
-          .mode form__supplier(+, ?).
-          .mode form__contents(+, +, ?, ?).
-          .mode form__lot_packs(+, +, ?, ?, ?).
-          .mode form__part_packs(+, +, ?, ?, ?).
-          .mode form__lot(+, ?, ?, ?, ?, ?, ?, ?, +).
-          .mode form__declared(+, ?, ?, ?, ?, ?, ?, ?, +).
-
-          .decl source(a: text, p: text, m: text).
-          .decl component(a: text, p: text, m: text, q: decimal, s: text).
-          .decl evidence(p: text, s: text, b: text, n: int, c: text, f: date, u: date).
-          .decl bom(a: text, p: text, s: text, q: decimal).
-          .decl outside(s: text).
-          .decl basis(p: text, b: text).
-          .decl bill_changes(p: text, d: date).
-          .decl lot_input(part: text, lot: text, input: text, maker: text, input_lot: text).
-          .decl lot_spelling(part: text, key: text, lot: text).
-          .decl notice(id: text, part: text, maker: text, lot: text, kind: text, day: date).
-          .decl declaration(part: text, maker: text, topic: text, value: text, until: date, document: text).
-          """
-              .replace("CONTENT", CONTENT));
+  /** It holds of a relation that has no rules but the standard ones, and is decided beforehand. */
+  private static final String IS_PLAIN = "is_plain";
 
   private static final List<Rule> WITHOUT_TABLES =
       requireNonNull(
@@ -210,10 +121,58 @@ public final class TraceRules {
 
   private TraceRules() {}
 
-  /** What a lot, a topic or a value is compared by. The rules above work out the same. */
+  private static String text() {
+    try (InputStream in = requireNonNull(TraceRules.class.getResourceAsStream("trace.dl"))) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * How a lot or a topic travels between nodes, which is all that release 0.4.0 compares. It has
+   * the same {@linkplain org.peerlog.datalog.value.Folding folded key} as the text.
+   */
   public static Value keyOf(Value text) {
     Value trimmed = Functions.apply(Expression.Function.TRIM, text, text);
     return Functions.apply(Expression.Function.UPPER, trimmed, trimmed);
+  }
+
+  /** The real part that a group's lines are of. Null if the number is not a group's. */
+  public static @Nullable Value partOfGroup(Value number) {
+    return number instanceof Text && number.toString().startsWith(GROUP)
+        ? Functions.apply(Expression.Function.AFTER, number, Value.of(END_OF_TAG))
+        : null;
+  }
+
+  /**
+   * The column of lots in one of the standard indexes, or -1. Stores trust what they have saved, so
+   * a change here needs a new {@link org.peerlog.datalog.value.Folding#EDITION}.
+   */
+  static int foldedColumn(Index index) {
+    List<Integer> columns = index.columns();
+    return switch (index.relation()) {
+      case "lot_input" -> begins(columns, 2, 3, 4) ? 4 : begins(columns, 0, 1) ? 1 : -1;
+      case "shipment" -> begins(columns, 0, 1) ? 1 : -1;
+      case "notice" -> begins(columns, 1, 2, 0, 3) ? 3 : -1;
+      default -> -1;
+    };
+  }
+
+  private static boolean begins(List<Integer> columns, Integer... first) {
+    return Collections.indexOfSubList(columns, List.of(first)) == 0;
+  }
+
+  /** The peer's own relations that one of these shows. Null if it is not exported. */
+  static @Nullable List<String> shownBy(String name) {
+    return OF_STARTS.get(name) instanceof String written ? List.of(written) : SHOWN.get(name);
+  }
+
+  /** Null unless it is exported to other members. */
+  static @Nullable List<String> neededExports(String name) {
+    return SHOWN.get(name) instanceof List<String> shown
+        ? Stream.concat(shown.stream().limit(1), BILLS.stream()).distinct().toList()
+        : null;
   }
 
   /** The column in which a caller names a lot, or -1. */
@@ -236,8 +195,7 @@ public final class TraceRules {
                         program,
                         table,
                         requireNonNull(stub(table).declaration()).columns().toString()))
-        && RULES.relations().stream()
-            .allMatch(each -> each.declaration() == null || has(program, each.name()));
+        && Stream.concat(BILLS.stream(), FOR_DETAILS.stream()).allMatch(name -> has(program, name));
   }
 
   static boolean derives(String name) {
@@ -251,11 +209,16 @@ public final class TraceRules {
   /** None if the peer has no standard bills. */
   static List<Relation> of(Program program) {
     List<Relation> derived = new ArrayList<>();
-    if (!Stream.of("source", "component", "evidence").allMatch(name -> has(program, name))) {
+    if (!BILLS.stream().allMatch(name -> has(program, name))) {
       return derived;
     }
     Export export = narrowestExport(program);
     boolean hasTables = areIn(program);
+    var standard = new DatedRules(program);
+    Predicate<String> isPlain =
+        name ->
+            program.relation(name) instanceof Relation own
+                && (own.rules().isEmpty() || standard.hasOnlyStandardRules(name));
     for (Relation each : RULES.relations()) {
       if (each.declaration() == null) {
         derived.add(
@@ -263,8 +226,8 @@ public final class TraceRules {
                 each.name(),
                 each.arity(),
                 null,
-                rulesOf(each, program, hasTables),
-                SHOWN.containsKey(each.name()) ? export : new Export.Private(),
+                rulesOf(each, program, hasTables, isPlain),
+                SHOWN.containsKey(each.name()) ? export : ownExport(each.name(), program),
                 each.modes()));
       }
     }
@@ -272,7 +235,8 @@ public final class TraceRules {
   }
 
   /** Without the tables, the walk still follows the bills, so that deeper makers are heard. */
-  private static List<Rule> rulesOf(Relation derived, Program program, boolean hasTables) {
+  private static List<Rule> rulesOf(
+      Relation derived, Program program, boolean hasTables, Predicate<String> isPlain) {
     if (derived.name().equals(ADDED)
         && program.relation("source") instanceof Relation source
         && source.declaration() == null) {
@@ -281,22 +245,77 @@ public final class TraceRules {
     if (!hasTables && derived.name().equals("form__basis")) {
       return WITHOUT_TABLES;
     }
-    Set<String> readable = Set.of("source", "component");
+    Predicate<String> isReadable =
+        name ->
+            derives(name)
+                || FUNCTIONS.containsKey(name)
+                || name.equals(IS_PLAIN)
+                || (hasTables ? has(program, name) : BILLS.contains(name));
     return derived.rules().stream()
+        .filter(rule -> rule.body().stream().allMatch(literal -> applies(literal, isPlain)))
         .filter(
             rule ->
-                hasTables
-                    || rule.body().stream()
-                        .flatMap(Literal::atoms)
-                        .map(Literal.Atom::relation)
-                        .allMatch(name -> derives(name) || readable.contains(name)))
-        .map(DossierRules::packing)
+                rule.body().stream()
+                    .flatMap(Literal::atoms)
+                    .map(Literal.Atom::relation)
+                    .allMatch(isReadable))
+        .map(rule -> new Rule(rule.head(), meaning(rule.body())))
         .toList();
+  }
+
+  private static boolean applies(Literal literal, Predicate<String> isPlain) {
+    return !(plainRelation(literal) instanceof String name)
+        || isPlain.test(name) == (literal instanceof Literal.Atom);
+  }
+
+  private static @Nullable String plainRelation(Literal literal) {
+    return literal.atoms().findFirst().orElse(null) instanceof Literal.Atom atom
+            && atom.relation().equals(IS_PLAIN)
+        ? ((Term.Constant) atom.arguments().getFirst()).value().toString()
+        : null;
+  }
+
+  private static List<Literal> meaning(List<Literal> body) {
+    return body.stream()
+        .filter(literal -> plainRelation(literal) == null)
+        .map(TraceRules::meaning)
+        .toList();
+  }
+
+  /** Each {@code max} stands for the packing fold, as in {@link DossierRules}. */
+  private static Literal meaning(Literal literal) {
+    return switch (literal) {
+      case Literal.Atom(var name, var _, var terms, var span) when FUNCTIONS.containsKey(name) ->
+          new Literal.Comparison(
+              Literal.Comparison.Operator.EQUAL,
+              terms.getLast(),
+              new Expression.Call(
+                  requireNonNull(FUNCTIONS.get(name)),
+                  List.copyOf(terms.subList(0, terms.size() - 1)),
+                  span),
+              span);
+      case Literal.Aggregate(var result, var fold, var terms, var body, var groups, var span) ->
+          new Literal.Aggregate(
+              result,
+              fold == Literal.Aggregate.Fold.MAX ? Literal.Aggregate.Fold.PACK : fold,
+              terms,
+              meaning(body),
+              groups,
+              span);
+      default -> literal;
+    };
+  }
+
+  private static Export ownExport(String name, Program program) {
+    return OF_STARTS.get(name) instanceof String written
+            && program.relation(written) instanceof Relation own
+        ? own.export()
+        : new Export.Private();
   }
 
   private static Export narrowestExport(Program program) {
     Export narrowest = new Export.Public();
-    for (String name : List.of("source", "component", "evidence")) {
+    for (String name : BILLS) {
       Relation shown = requireNonNull(program.relation(name));
       if (!shown.modes().accept(column -> column == 0)) {
         return new Export.Private();

@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ProgramExtension;
 import org.peerlog.datalog.language.ast.Declaration;
@@ -21,6 +20,7 @@ import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.store.Page;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.rules.Lots;
 import org.peerlog.supply.rules.StandardRelease;
 import org.peerlog.supply.rules.TraceRules;
 
@@ -30,7 +30,6 @@ final class PartNumbers {
       Set.of("source", "component", "status", "certified", "certificate_of", "evidence", "makes");
   private static final List<String> LED_BY_NUMBER = List.of("part", "bom", "raw", "certificate");
   private static final int SUPPLIER_IN_BOM = 2;
-  private static final List<Integer> INPUT_MAKER_AND_LOT = List.of(2, 3, 4);
 
   /** Their rules may take numbers from a member's own tables. */
   private static final List<String> CLAIM_A_NUMBER =
@@ -70,30 +69,18 @@ final class PartNumbers {
 
   /** Whether one of the peer's lots was made with that lot, which is given by its key. */
   static boolean hasUsed(Snapshot peer, Value part, Value maker, Value lot) {
-    if (!TraceRules.areIn(peer.program())) {
-      return false;
-    }
-    Page others = peer.read(indexes(peer, "lot_spelling").getFirst(), new Value[] {part, lot});
-    Stream<Value> spellings =
-        IntStream.range(0, others.rows()).mapToObj(row -> others.cells()[3 * row + 2]);
-    List<Index> byInput =
-        indexes(peer, "lot_input").stream()
-            .filter(index -> index.columns().subList(0, 3).equals(INPUT_MAKER_AND_LOT))
-            .toList();
-    return !byInput.isEmpty()
-        && Stream.concat(Stream.of(lot), spellings)
-            .anyMatch(
-                each -> peer.read(byInput.getFirst(), new Value[] {part, maker, each}).rows() > 0);
+    return TraceRules.areIn(peer.program())
+        && Lots.has(peer, "lot_input", 2, part, lot, row -> row[3].equals(maker));
   }
 
   /** Whether it has a part, and a lot of it if a second value names one. */
   static boolean has(Snapshot peer, Value[] key) {
-    if (!namesALot(key)) {
-      return has(peer, key[0]);
+    if (TraceRules.partOfGroup(key[0]) instanceof Value part) {
+      return has(peer, part);
     }
-    return Stream.of("lot_input", "lot_spelling")
-        .flatMap(table -> indexes(peer, table).stream().limit(1))
-        .anyMatch(index -> index.columns().size() > 1 && peer.read(index, key).rows() > 0);
+    return namesALot(key)
+        ? Lots.has(peer, "lot_input", 0, key[0], key[1], _ -> true)
+        : has(peer, key[0]);
   }
 
   /**

@@ -8,13 +8,15 @@ import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.rules.TraceRules;
 
 /**
- * Which lots contain which. A node is a part, its lot's key, and the member that answers for it. An
- * edge leads to a node from another, or from a start, and has a label: the supplier as the bill
- * names it, and the lot as it is written.
+ * Which lots contain which. A node is a part, its lot as it travels, and the member that answers
+ * for it. An edge leads to a node from another, or from a start, and has a label: the supplier as
+ * the bill names it, and the lot as it is written.
  */
 final class LotGraph {
   private static final int NODE_BYTES = 8;
@@ -63,6 +65,7 @@ final class LotGraph {
     return RowSet.numberOf(added);
   }
 
+  /** A line that leads to its own part, at the same member, says nothing of what is inside. */
   void link(int source, int target, Row label, boolean isOnTheBill) {
     if (isOnTheBill
         && !nodes.row(source, one).keepFirst(2).equals(nodes.row(target, other).keepFirst(2))) {
@@ -73,6 +76,17 @@ final class LotGraph {
     targets.set(edges, target);
     labelOf.set(edges++, RowSet.numberOf(labels.add(0, label)));
     into.add(target);
+  }
+
+  boolean hasLines(int node) {
+    return withLines.get(node);
+  }
+
+  /** See {@link TraceRules#GROUP}. */
+  boolean isGroup(int node) {
+    Row part = partOf(node);
+    ByteReader in = part.reader();
+    return in.getInt() > 1 && part.bytes()[in.position()] == TraceRules.GROUP.charAt(0);
   }
 
   int size() {

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparators;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
-import java.util.List;
 import org.peerlog.datalog.engine.collection.Chains;
 import org.peerlog.datalog.engine.collection.Longs;
 import org.peerlog.datalog.memory.Fuel;
@@ -22,7 +22,7 @@ final class Reach {
   private static final int STEP_BYTES = 24;
 
   private final LotGraph graph;
-  private final List<Finding> findings;
+  private final FindingTable findings;
   private final MemoryAccount memory;
   private final Longs ofNodes;
   private final Longs ofStarts;
@@ -36,7 +36,7 @@ final class Reach {
 
   private int batch = -1;
 
-  Reach(LotGraph graph, List<Finding> findings, MemoryAccount memory) {
+  Reach(LotGraph graph, FindingTable findings, MemoryAccount memory) {
     this.graph = graph;
     this.findings = findings;
     this.memory = memory;
@@ -68,7 +68,7 @@ final class Reach {
     int first = batch * Long.SIZE;
     for (int i = first; i < Math.min(first + Long.SIZE, findings.size()); i++) {
       long bit = 1L << (i - first);
-      findings.get(i).edges.forEach(edge -> mark(graph.sourceOf(edge), bit));
+      findings.forEachEdge(i, edge -> mark(graph.sourceOf(edge), bit));
     }
     while (!waiting.isEmpty()) {
       int node = waiting.dequeueInt();
@@ -102,10 +102,17 @@ final class Reach {
   }
 
   /** The edges of a shortest way from a start that is above the finding, down to one of its own. */
-  IntList way(int start, Finding finding) {
+  IntList way(int start, int finding) {
     Int2IntMap down = new Int2IntOpenHashMap();
     var next = new IntArrayFIFOQueue();
-    finding.edges.forEach(next::enqueue);
+    var own = new IntOpenHashSet();
+    findings.forEachEdge(
+        finding,
+        edge -> {
+          memory.reserve(STEP_BYTES);
+          own.add(edge);
+          next.enqueue(edge);
+        });
     while (!down.containsKey(~start)) {
       int edge = next.dequeueInt();
       int source = graph.sourceOf(edge);
@@ -122,7 +129,7 @@ final class Reach {
       }
     }
     var way = IntArrayList.of(down.get(~start));
-    while (!finding.edges.contains(way.topInt())) {
+    while (!own.contains(way.topInt())) {
       way.add(down.get(graph.targetOf(way.topInt())));
     }
     return way;

@@ -1,22 +1,24 @@
 package org.peerlog.supply.trace;
 
+import static java.util.stream.Collectors.joining;
 import static org.peerlog.supply.trace.Records.ANY_LOT;
 
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.RowSet;
-import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Text;
@@ -24,12 +26,15 @@ import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.rules.TraceRules;
 import org.peerlog.supply.trace.LotGraph.Label;
 import org.peerlog.supply.trace.LotGraph.Node;
+import org.peerlog.supply.trace.Notices.Notice;
 
 /**
  * The form {@code recalls}: a row for each start, customer and finding.
  *
  * <p>Invariant: a notice counts on an edge only if its issuer is at one end of it, or is the asked
- * peer. So no member can recall a lot that reaches the product by way of others alone.
+ * peer. So no member can recall a lot that reaches the product by way of others alone. It may name
+ * the supplier, or the member that answers for the part. Where those are one, it may also name any
+ * non-member from which that member buys the part.
  */
 public final class Recalls extends Trace {
   private static final List<String> COLUMNS =
@@ -55,18 +60,20 @@ public final class Recalls extends Trace {
       form_start(P, "*", "", 0) :- catalogue(P, product), not shipped(P, _, _).
       """;
 
-  private record Subject(Value issuer, Value part, Value maker) {}
+  private static final Row NAMES_A_SOURCE = Row.of(Value.of(TraceRules.GROUP));
 
-  private record Notice(Value id, Value kind) {}
+  private final Notices notices;
 
-  /** Each one's notices, by their lots' keys. */
-  private final Map<Subject, Map<Value, Set<Notice>>> notices = new HashMap<>();
+  /** Each is a part and its member, and may go on with a non-member that it is bought from. */
+  private final RowSet sources;
 
-  private final RowSet noticedParts;
+  private final IntLists sourcesOf;
 
   public Recalls(Text origin, Predicate<Value> isMember, MemoryAccount memory) {
     super(5, origin, isMember, memory);
-    noticedParts = new RowSet(memory);
+    notices = new Notices(memory);
+    sources = new RowSet(memory);
+    sourcesOf = new IntLists(memory);
   }
 
   /** From each lot that the asked peer has shipped or made. */
@@ -75,13 +82,18 @@ public final class Recalls extends Trace {
   }
 
   public static String query(Value part, Value lot) {
+    String named = constant(part) + ", " + constant(folded(lot));
     String start =
         """
         form_start(%1$s, %2$s, "", 0).
-        form_start(%1$s, L, Customer, 1) :- shipped(%1$s, L, Customer), upper(trim(L)) = %3$s.
+        form_start(%1$s, L, Customer, 1) :- Self = self, form__shipped@Self(%3$s, L, Customer).
         """
-            .formatted(constant(part), constant(lot), constant(TraceRules.keyOf(lot)));
-    return WALK + START_RULES + start + GOAL;
+            .formatted(constant(part), constant(lot), named);
+    String unrecorded =
+        doubtRule(
+            "you record lots of this part, but not this one; check its number",
+            "form__is_unrecorded@Self(%s)".formatted(named));
+    return WALK + START_RULES + start + unrecorded + foreignPartRule(part) + GOAL;
   }
 
   @Override
@@ -90,26 +102,27 @@ public final class Recalls extends Trace {
   }
 
   @Override
-  void addStatement(int node, Value[] notice) {
-    addNotice(graph.node(node).member(), notice);
+  void addStatement(int number, Row row) {
+    Node node = graph.node(number);
+    if (!row.hasAt(1, NAMES_A_SOURCE)) {
+      notices.add(node.member(), row, number);
+      return;
+    }
+    Row part = Row.of(node.part(), node.member());
+    int added = sources.add(1, part.concat(row.columns(2, 1)));
+    if (RowSet.isNew(added)) {
+      sourcesOf.add(RowSet.numberOf(sources.add(0, part)), added);
+    }
   }
 
   @Override
-  void addOwn(Value[] notice) {
-    addNotice(origin, notice);
-  }
-
-  private void addNotice(Value issuer, Value[] row) {
-    var _ = noticedParts.add(0, Row.of(row[1]));
-    notices
-        .computeIfAbsent(new Subject(issuer, row[1], row[2]), _ -> new HashMap<>())
-        .computeIfAbsent(row[3], _ -> new HashSet<>())
-        .add(new Notice(row[0], row[4]));
+  void addOwn(Row notice) {
+    notices.add(origin, notice, Notices.OWN);
   }
 
   @Override
   boolean mayFind(int node) {
-    return noticedParts.find(0, graph.partOf(node)) >= 0;
+    return notices.mayBeFor(graph.partOf(node));
   }
 
   @Override
@@ -118,39 +131,41 @@ public final class Recalls extends Trace {
         edge,
         node,
         label,
-        (subject, lot, notice, key) -> addCertain(edge, key, label.lot(), notice.kind, BLANK));
+        (notice, key) -> findings.addCertain(edge, key, label.lot(), notice.kind(), BLANK));
   }
 
-  private interface Match {
-    void accept(Subject subject, Value lot, Notice notice, Finding.Key key);
-  }
-
-  private void forEachMatch(int edge, Node node, Label label, Match action) {
+  private void forEachMatch(
+      int edge, Node node, Label label, BiConsumer<Notice, Finding.Key> action) {
     int source = graph.sourceOf(edge);
     Value buyer = source < 0 ? origin : graph.node(source).member();
+    Set<Value> makers = new HashSet<>(List.of(label.supplier(), node.member()));
+    if (makers.size() == 1) {
+      sourcesOf.forEach(
+          sources.find(0, Row.of(node.part(), node.member())),
+          each -> makers.add(sources.row(each).values(3)[2]));
+    }
+    Value lot = folded(node.lot());
+    Consumer<Notice> match =
+        notice -> {
+          boolean isSure = !lot.equals(ANY_LOT) || folded(notice.lot()).equals(ANY_LOT);
+          List<Value> rest = List.of(lot, notice.id(), notice.issuer());
+          Value status = isSure ? AFFECTED : POSSIBLY_AFFECTED;
+          action.accept(notice, new Finding.Key(node.part(), label.supplier(), status, rest));
+        };
     for (Value issuer : new HashSet<>(List.of(node.member(), buyer, origin))) {
-      for (Value maker : new HashSet<>(List.of(label.supplier(), node.member()))) {
-        var subject = new Subject(issuer, node.part(), maker);
-        Map<Value, Set<Notice>> byLot = notices.getOrDefault(subject, Map.of());
-        boolean isAny = node.lot().equals(ANY_LOT);
-        for (Value lot : isAny ? byLot.keySet() : Set.of(node.lot(), ANY_LOT)) {
-          Value status = isAny && !lot.equals(ANY_LOT) ? POSSIBLY_AFFECTED : AFFECTED;
-          for (Notice notice : byLot.getOrDefault(lot, Set.of())) {
-            Fuel.spend(1, 0);
-            List<Value> rest = List.of(node.lot(), notice.id, issuer);
-            action.accept(
-                subject, lot, notice, new Finding.Key(node.part(), label.supplier(), status, rest));
-          }
-        }
-      }
+      makers.forEach(maker -> notices.forEach(issuer, node.part(), maker, lot, match));
     }
   }
 
   @Override
-  Finding addUnknown(int edge, Node node, Label label, Text why) {
-    var key =
-        new Finding.Key(node.part(), label.supplier(), UNKNOWN, List.of(node.lot(), BLANK, BLANK));
-    return findingAt(edge, key, label.lot(), BLANK, why);
+  Finding.Key keyOfUnknown(Node node, Label label) {
+    List<Value> rest = List.of(folded(node.lot()), BLANK, BLANK);
+    return new Finding.Key(node.part(), label.supplier(), UNKNOWN, rest);
+  }
+
+  @Override
+  Value[] wordsOfUnknown(Label label, Text why) {
+    return new Value[] {label.lot(), BLANK, why};
   }
 
   @Override
@@ -158,6 +173,7 @@ public final class Recalls extends Trace {
     IntIterator rest = itsStarts.iterator();
     return new Iterator<>() {
       private int start;
+      private Value product = BLANK;
       private Iterator<Map.Entry<Value, Value>> customers = Collections.emptyIterator();
 
       @Override
@@ -169,25 +185,27 @@ public final class Recalls extends Trace {
       public Line next() {
         if (!customers.hasNext()) {
           start = rest.nextInt();
-          Start its = starts.get(start);
-          Map<Value, Value> all = its.customers.isEmpty() ? Map.of(BLANK, its.lot) : its.customers;
+          Starts.Start its = starts.get(start);
+          product = its.part();
+          Map<Value, Value> all =
+              its.customers().isEmpty() ? Map.of(BLANK, its.lot()) : its.customers();
           customers = all.entrySet().iterator();
         }
         Map.Entry<Value, Value> customer = customers.next();
-        Finding.Key key = finding.key;
+        Finding.Key key = finding.key();
         Value[] row = {
-          starts.get(start).part,
+          product,
           customer.getValue(),
           customer.getKey(),
           key.part(),
           key.maker(),
-          finding.words[0],
+          finding.words().get(0),
           key.rest().get(1),
           key.rest().get(2),
-          finding.words[1],
+          finding.words().get(1),
           key.status(),
           FINDING,
-          finding.words[2],
+          finding.words().get(2),
           settled(finding)
         };
         return new Line(row, start);
@@ -197,7 +215,7 @@ public final class Recalls extends Trace {
 
   @Override
   @Nullable String lack() {
-    return starts.isEmpty() ? "it has no product, and no shipment" : null;
+    return starts.size() == 0 ? "it has no product, and no shipment" : null;
   }
 
   @Override
@@ -208,27 +226,24 @@ public final class Recalls extends Trace {
         edge,
         node,
         graph.label(edge),
-        (subject, lot, notice, key) -> {
-          if (key.equals(finding.key)) {
-            atoms.add(noticeAtom(edge, node, subject, lot, notice));
+        (notice, key) -> {
+          if (key.equals(finding.key())) {
+            atoms.add(noticeAtom(notice));
           }
         });
-    body.add(Collections.min(atoms));
+    body.add(Collections.max(atoms));
   }
 
-  private String noticeAtom(int edge, Node node, Subject subject, Value lot, Notice notice) {
+  /** An {@code own_notice} sorts last, and so is the one that a proof shows. */
+  private String noticeAtom(Notice notice) {
     String given =
-        "%s, %s, %s, %s, %s)"
-            .formatted(
-                constant(notice.id),
-                constant(subject.part),
-                constant(subject.maker),
-                constant(lot),
-                constant(notice.kind));
-    if (subject.issuer.equals(origin)) {
+        Stream.of(notice.id(), notice.part(), notice.maker(), notice.lot(), notice.kind())
+            .map(Trace::constant)
+            .collect(joining(", ", "", ")"));
+    if (notice.node() == Notices.OWN) {
       return "own_notice(" + given;
     }
-    Node at = subject.issuer.equals(node.member()) ? node : graph.node(graph.sourceOf(edge));
+    Node at = graph.node(notice.node());
     return atom("form__notice", at, at.lot()) + ", " + given;
   }
 }

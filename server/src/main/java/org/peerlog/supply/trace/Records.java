@@ -32,6 +32,7 @@ final class Records {
   private static final Row BILL_AND_RAW = Row.of(Value.of("bill and raw"));
   private static final Row OUTDATED = Row.of(Value.of("outdated"));
   private static final Row NOT_UPGRADED = Row.of(Value.of(TraceRules.NOT_UPGRADED));
+  private static final Row RETIRED = Row.of(Value.of("retired"));
   private static final int PACKS = 3;
 
   /** Why a part may contain something that the bills do not show. */
@@ -55,8 +56,8 @@ final class Records {
   private final ObjIntConsumer<Row> statements;
   private final BitSet summed = new BitSet();
   private final BitSet broken = new BitSet();
+  private final BitSet retired = new BitSet();
   private final BitSet onBillAlone = new BitSet();
-  private final BitSet withLines = new BitSet();
 
   /** By node: the loose rows that were announced, less those that have come. */
   private final Ints awaited;
@@ -103,6 +104,7 @@ final class Records {
       }
     }
     Row basis = cell.nextIn(row, 1);
+    retired.set(node, basis.equals(RETIRED));
     onBillAlone.set(node, basis.equals(BILL));
     if (!basis.equals(BILL) && !basis.equals(RAW) && !basis.equals(BILL_AND_RAW)) {
       Gap gap =
@@ -151,14 +153,16 @@ final class Records {
     scratch.clear();
     scratch.putRaw(row.columns(1, 1)).putRaw(isInput ? row.columns(4, 1) : ENCODED_ANY_LOT);
     graph.link(node, target, scratch.asRow(), isOnTheBill);
-    if (isOnTheBill) {
-      withLines.set(node);
-    }
   }
 
   /** Call it once all rows have come. A bill that has a gap is a finding itself, and so an end. */
   void conclude() {
     looping = graph.looping(node -> !onBillAlone.get(node) || !isWhole(node));
+  }
+
+  /** Whether it has no bill now, but its contents were known when it left its maker's own bills. */
+  boolean isRetired(int node) {
+    return retired.get(node);
   }
 
   boolean isWhole(int node) {
@@ -174,7 +178,7 @@ final class Records {
         return shown.getKey();
       }
     }
-    if (onBillAlone.get(node) && !withLines.get(node)) {
+    if (onBillAlone.get(node) && !graph.hasLines(node)) {
       return Gap.NO_BILL;
     }
     return looping.get(node) ? Gap.LOOP : null;

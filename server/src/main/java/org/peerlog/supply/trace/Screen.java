@@ -1,19 +1,14 @@
 package org.peerlog.supply.trace;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,21 +32,30 @@ public final class Screen extends Trace {
   private static final Text RESTRICTED = Value.of("restricted");
   private static final Text UNDECLARED = Value.of("undeclared");
 
-  private record Declaration(Value maker, Value key, Value value, Value until) {}
+  /** Most parts share the few declarations for {@code *}, which are then decoded once. */
+  private static final int DECODED = 256;
+
+  /**
+   * @param given the value as it travels
+   * @param key its number among the {@link #values}
+   */
+  private record Declaration(
+      int number, Value maker, Value given, Value value, Value until, Value folded, int key) {}
+
+  /** As {@code restricts} has it. */
+  private record Restriction(Value topic, Value value, Value list) {}
 
   private final Value topic;
   private final Date today;
   private final Function<List<Value>, List<Text>> lister;
-  private final Int2ObjectMap<List<Declaration>> declarations = new Int2ObjectOpenHashMap<>();
+  private final RowSet declarations;
+  private final IntLists declarationsOf;
+  private final @Nullable Declaration[] decoded = new Declaration[DECODED];
 
-  /** By a value's key. */
-  private final Map<Value, Set<Value>> lists = new HashMap<>();
+  /** By a value's folded key. */
+  private final Map<Value, List<Restriction>> lists = new HashMap<>();
 
-  private final Map<Value, Value> spellings = new HashMap<>();
-  private final Map<Value, Long> counts = new HashMap<>();
-
-  /** Each is a part, its maker and a value's key. */
-  private final RowSet counted;
+  private final DeclaredValues values;
 
   /**
    * @param lister puts some products, which are in order, into as few texts as hold them
@@ -67,7 +71,9 @@ public final class Screen extends Trace {
     this.topic = TraceRules.keyOf(topic);
     this.today = today;
     this.lister = lister;
-    counted = new RowSet(memory);
+    declarations = new RowSet(memory);
+    declarationsOf = new IntLists(memory);
+    values = new DeclaredValues(memory);
   }
 
   /**
@@ -77,13 +83,13 @@ public final class Screen extends Trace {
     String starts =
         part == null
             ? "form_start(P, \"*\", \"\", 0) :- catalogue(P, product).\n"
-            : "form_start(%s, \"*\", \"\", 0).\n".formatted(constant(part));
+            : "form_start(%s, \"*\", \"\", 0).\n".formatted(constant(part)) + foreignPartRule(part);
     String walk =
         """
         form_row(0, P, M, "", "", "", "", "", "", "", "") :- form_part(P, M).
         form_row(1, P, M, "*", Kind, V1, V2, V3, V4, V5, V6) :-
             form_part(P, M), form__declared@M(P, Kind, V1, V2, V3, V4, V5, V6, %1$s).
-        form_row(4, K, List, "", "", "", "", "", "", "", "") :- restricts(%1$s, K, List).
+        form_row(4, T, K, List, "", "", "", "", "", "", "") :- restricts(T, K, List).
         form_part(P, M) :- form_start(A, _, _, _), Self = self, form__parts@Self(A, P, M).
         form_part(P, self) :- form_start(P, _, _, _).
         """
@@ -98,22 +104,23 @@ public final class Screen extends Trace {
 
   @Override
   public SortedMap<String, Long> values() {
-    SortedMap<String, Long> values = new TreeMap<>();
-    counts.forEach(
-        (key, count) -> values.merge(String.valueOf(spellings.get(key)), count, Long::sum));
-    return values;
+    return values.counts();
   }
 
   @Override
-  void addStatement(int node, Value[] row) {
-    declarations
-        .computeIfAbsent(node, _ -> new ArrayList<>(1))
-        .add(new Declaration(row[0], row[1], row[2], row[3]));
+  void addStatement(int node, Row row) {
+    declarationsOf.add(node, RowSet.numberOf(declarations.add(0, row)));
   }
 
   @Override
-  void addOwn(Value[] restriction) {
-    lists.computeIfAbsent(restriction[0], _ -> new HashSet<>()).add(restriction[1]);
+  void addOwn(Row row) {
+    Value[] cells = row.values();
+    if (folded(cells[0]).equals(folded(topic))) {
+      memory.reserve(OBJECT_BYTES + 3L * row.length());
+      lists
+          .computeIfAbsent(folded(cells[1]), _ -> new ArrayList<>(1))
+          .add(new Restriction(cells[0], cells[1], cells[2]));
+    }
   }
 
   @Override
@@ -127,52 +134,77 @@ public final class Screen extends Trace {
     boolean holds = false;
     for (Declaration each : declarationsAt(edge, maker)) {
       holds |= each.until instanceof Date last && last.compareTo(today) >= 0;
-      spellings.merge(each.key, each.value, Trace::least);
-      if (RowSet.isNew(counted.add(0, Row.of(node.part(), maker, each.key)))) {
-        counts.merge(each.key, 1L, Long::sum);
+      if (maker.equals(node.member())) {
+        values.countNode(each.key, graph.targetOf(edge));
+      } else {
+        values.countBought(each.key, node.part(), maker);
       }
-      for (Value list : lists.getOrDefault(each.key, Set.of())) {
-        var key = new Finding.Key(node.part(), maker, RESTRICTED, List.of(each.key, list));
-        addCertain(edge, key, each.value, BLANK);
+      values.noteSpelling(each.key, each.value);
+      for (Restriction listed : lists.getOrDefault(each.folded, List.of())) {
+        List<Value> rest = List.of(each.folded, listed.list);
+        findings.addCertain(
+            edge, new Finding.Key(node.part(), maker, RESTRICTED, rest), each.value, BLANK);
       }
     }
     if (!holds && isRead) {
       var key = new Finding.Key(node.part(), maker, UNDECLARED, List.of(BLANK, BLANK));
-      addCertain(edge, key, BLANK, BLANK);
+      findings.addCertain(edge, key, BLANK, BLANK);
     }
   }
 
+  /** A maker gives each declaration under every name by which it counts. */
   private List<Declaration> declarationsAt(int edge, Value maker) {
-    return declarations.getOrDefault(graph.targetOf(edge), List.of()).stream()
-        .filter(each -> each.maker.equals(maker))
-        .toList();
+    List<Declaration> found = new ArrayList<>(1);
+    declarationsOf.forEach(
+        graph.targetOf(edge),
+        number -> {
+          Declaration each = declaration(number);
+          if (each.maker.equals(maker)) {
+            found.add(each);
+          }
+        });
+    return found;
+  }
+
+  private Declaration declaration(int number) {
+    if (decoded[number % DECODED] instanceof Declaration known && known.number == number) {
+      return known;
+    }
+    Value[] row = declarations.row(number).values(4);
+    Value key = folded(row[2]);
+    var made = new Declaration(number, row[0], row[1], row[2], row[3], key, values.numberOf(key));
+    decoded[number % DECODED] = made;
+    return made;
   }
 
   @Override
-  Finding addUnknown(int edge, Node node, Label label, Text why) {
-    var key = new Finding.Key(node.part(), label.supplier(), UNKNOWN, List.of(BLANK, BLANK));
-    return findingAt(edge, key, BLANK, why);
+  Finding.Key keyOfUnknown(Node node, Label label) {
+    return new Finding.Key(node.part(), label.supplier(), UNKNOWN, List.of(BLANK, BLANK));
+  }
+
+  @Override
+  Value[] wordsOfUnknown(Label label, Text why) {
+    return new Value[] {BLANK, why};
   }
 
   @Override
   Iterator<Line> linesOf(Finding finding, IntList itsStarts) {
     List<Text> parts =
-        lister.apply(
-            itsStarts.intStream().mapToObj(start -> starts.get(start).part).sorted().toList());
+        lister.apply(itsStarts.intStream().mapToObj(starts::partOf).sorted().toList());
     List<Line> lines = new ArrayList<>(parts.size());
     for (Text products : parts) {
       var note = new StringJoiner("; ");
-      if (!finding.words[1].equals(BLANK)) {
-        note.add(finding.words[1].toString());
+      if (!finding.words().get(1).equals(BLANK)) {
+        note.add(finding.words().get(1).toString());
       }
       if (parts.size() > 1) {
         note.add("list %d of %d of its products".formatted(lines.size() + 1, parts.size()));
       }
-      Finding.Key key = finding.key;
+      Finding.Key key = finding.key();
       Value[] row = {
         key.part(),
         key.maker(),
-        finding.words[0],
+        finding.words().get(0),
         key.rest().get(1),
         key.status(),
         products,
@@ -187,7 +219,7 @@ public final class Screen extends Trace {
 
   @Override
   @Nullable String lack() {
-    if (starts.isEmpty()) {
+    if (starts.size() == 0) {
       return "it has no product";
     }
     return lists.isEmpty() ? "it restricts no value of this topic" : null;
@@ -196,20 +228,27 @@ public final class Screen extends Trace {
   @Override
   void addGrounds(Finding finding, int edge, StringJoiner body) {
     Node node = graph.node(graph.targetOf(edge));
-    Value maker = finding.key.maker();
-    if (finding.key.status().equals(UNDECLARED)) {
+    Value maker = finding.key().maker();
+    if (finding.key().status().equals(UNDECLARED)) {
       body.add("not " + atom("form__declares", node, topic, maker) + ")");
       return;
     }
-    Value key = finding.key.rest().getFirst();
+    List<Value> rest = finding.key().rest();
     Declaration shown =
         declarationsAt(edge, maker).stream()
-            .filter(each -> each.key.equals(key))
+            .filter(each -> each.folded.equals(rest.get(0)))
             .max(Comparator.comparing(Declaration::until).thenComparing(Declaration::value))
             .orElseThrow();
-    body.add(atom("form__declaration", node, topic, maker, key, shown.value, shown.until) + ")");
     body.add(
-        "restricts(%s, %s, %s)"
-            .formatted(constant(topic), constant(key), constant(finding.key.rest().get(1))));
+        atom("form__declaration", node, topic, maker, shown.given, shown.value, shown.until) + ")");
+    body.add(
+        lists.getOrDefault(shown.folded, List.of()).stream()
+            .filter(each -> each.list.equals(rest.get(1)))
+            .map(
+                each ->
+                    "restricts(%s, %s, %s)"
+                        .formatted(constant(each.topic), constant(each.value), constant(each.list)))
+            .min(Comparator.naturalOrder())
+            .orElseThrow());
   }
 }

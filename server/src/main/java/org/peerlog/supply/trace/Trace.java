@@ -1,5 +1,6 @@
 package org.peerlog.supply.trace;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -8,22 +9,21 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.StringJoiner;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.Chains;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
+import org.peerlog.datalog.value.Folding;
 import org.peerlog.datalog.value.Row;
-import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.rules.TraceRules;
 import org.peerlog.supply.trace.LotGraph.Label;
 import org.peerlog.supply.trace.LotGraph.Node;
 import org.peerlog.supply.trace.Records.Gap;
@@ -41,11 +41,12 @@ public abstract sealed class Trace permits Recalls, Screen {
   static final Text FINDING = Value.of("finding");
   static final String GOAL = "?- form_row(Tag, Part, Maker, Lot, Kind, C1, C2, C3, C4, C5, C6).";
 
-  /** They give the starts. One that the asked peer only buys is its non-member's part. */
+  /** They give the starts. One that the asked peer only buys is its non-members' part. */
   static final String START_RULES =
       """
-      form_row(3, P, S, "", "", "", "", "", "", "", "") :- form_start(P, _, _, _), bought_only(P, S).
-      form_row(2, P, self, K, L, Customer, IsShipped, "", "", "", "") :-
+      form_row(3, P, S, "", "", "", "", "", "", "", "") :-
+          form_start(P, _, _, _), Self = self, form__start_maker@Self(P, S).
+      form_row(2, P, K, L, Customer, IsShipped, "", "", "", "", "") :-
           form_start(P, L, Customer, IsShipped), K = upper(trim(L)).
       """;
 
@@ -58,36 +59,20 @@ public abstract sealed class Trace permits Recalls, Screen {
   private static final int RECORD = 1;
   private static final int START = 2;
   private static final int SUPPLIER = 3;
-  private static final Value SHIPPED = Value.of(1);
-  private static final int OBJECT_BYTES = 256;
-  private static final int EDGE_BYTES = 8;
+  private static final int DOUBT = 5;
+  static final int OBJECT_BYTES = 256;
 
   final LotGraph graph;
   final Text origin;
-  final List<Start> starts = new ArrayList<>();
+  final Starts starts;
+  final FindingTable findings;
+  final Predicate<Value> isMember;
+  final MemoryAccount memory;
   private final Records records;
-  private final Predicate<Value> isMember;
-  private final MemoryAccount memory;
-  private final Map<Integer, Start> startsByNode = new HashMap<>();
   private final Map<Value, List<Value>> nonMembers = new HashMap<>();
-  private final Map<Finding.Key, Finding> byKey = new LinkedHashMap<>();
 
-  /** One of the asked peer's lots, from which the walk begins. */
-  static final class Start {
-    final int node;
-    final Value part;
-
-    /** To the lot, as its shipment spells it. */
-    final SortedMap<Value, Value> customers = new TreeMap<>();
-
-    Value lot;
-
-    Start(int node, Value part, Value lot) {
-      this.node = node;
-      this.part = part;
-      this.lot = lot;
-    }
-  }
+  /** Why the one start that was asked for may not be what its asker meant. */
+  private @Nullable Text doubt;
 
   /** One of the form's rows, and a start that it is about. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -101,7 +86,9 @@ public abstract sealed class Trace permits Recalls, Screen {
     this.isMember = isMember;
     this.memory = memory;
     graph = new LotGraph(memory);
-    records = new Records(graph, width, (row, node) -> addStatement(node, kept(row)), memory);
+    starts = new Starts(memory);
+    findings = new FindingTable(memory);
+    records = new Records(graph, width, (row, node) -> addStatement(node, row), memory);
   }
 
   public abstract List<String> columns();
@@ -111,10 +98,11 @@ public abstract sealed class Trace permits Recalls, Screen {
     return null;
   }
 
-  abstract void addStatement(int node, Value[] statement);
+  /** The row is a view, which is valid only during the call. */
+  abstract void addStatement(int node, Row statement);
 
   /** Takes a row of the asked peer's own notices or restrictions, without its first column. */
-  abstract void addOwn(Value[] row);
+  abstract void addOwn(Row row);
 
   /** Whether {@link #judge} can find anything at a node whose contents are known. */
   abstract boolean mayFind(int node);
@@ -124,7 +112,9 @@ public abstract sealed class Trace permits Recalls, Screen {
    */
   abstract void judge(int edge, Node node, Label label, boolean isRead);
 
-  abstract Finding addUnknown(int edge, Node node, Label label, Text why);
+  abstract Finding.Key keyOfUnknown(Node node, Label label);
+
+  abstract Value[] wordsOfUnknown(Label label, Text why);
 
   abstract Iterator<Line> linesOf(Finding finding, IntList itsStarts);
 
@@ -143,30 +133,28 @@ public abstract sealed class Trace permits Recalls, Screen {
       records.add(graph.number(row.columns(1, 3)), row.columns(4, 7));
       return;
     }
-    Value[] values = kept(row.columns(1, 6));
     switch (tag) {
-      case START -> addStart(graph.number(row.columns(1, 3)), values);
-      case SUPPLIER -> nonMembers.computeIfAbsent(values[0], _ -> new ArrayList<>()).add(values[1]);
-      default -> addOwn(values);
+      case START -> starts.add(row.columns(1, 1).reader().getValue(), row.columns(2, 4));
+      case SUPPLIER -> {
+        memory.reserve(OBJECT_BYTES + 2L * row.length());
+        Value[] values = row.columns(1, 2).values();
+        nonMembers.computeIfAbsent(values[0], _ -> new ArrayList<>()).add(values[1]);
+      }
+      case DOUBT -> doubt = (Text) row.columns(1, 1).reader().getValue();
+      default -> addOwn(row.columns(1, 5));
     }
   }
 
-  private Value[] kept(Row row) {
-    memory.reserve(OBJECT_BYTES + 2L * row.length());
-    return row.values();
+  /** A rule by which the one start is a finding if the atom holds. */
+  static String doubtRule(String words, String atom) {
+    return "form_row(%d, \"%s\"%s) :- Self = self, %s.\n"
+        .formatted(DOUBT, words, ", \"\"".repeat(9), atom);
   }
 
-  private void addStart(int node, Value[] row) {
-    Start start = startsByNode.get(node);
-    if (start == null) {
-      start = new Start(node, row[0], row[3]);
-      startsByNode.put(node, start);
-      starts.add(start);
-    }
-    start.lot = least(start.lot, row[3]);
-    if (row[5].equals(SHIPPED)) {
-      start.customers.merge(row[4], row[3], Trace::least);
-    }
+  static String foreignPartRule(Value part) {
+    return doubtRule(
+        "it is not one of your parts; without a part, you get all of yours that contain a finding",
+        "form__is_foreign@Self(%s)".formatted(constant(part)));
   }
 
   /** Call it or {@link #grounds} once, when all rows have come. */
@@ -174,7 +162,7 @@ public abstract sealed class Trace permits Recalls, Screen {
     if (lack() instanceof String what) {
       return Collections.singleton(lacking(what, isComplete)).iterator();
     }
-    List<Finding> findings = conclude();
+    conclude();
     var reach = new Reach(graph, findings, memory);
     return new Iterator<>() {
       private int next;
@@ -183,7 +171,7 @@ public abstract sealed class Trace permits Recalls, Screen {
       @Override
       public boolean hasNext() {
         for (; !lines.hasNext() && next < findings.size(); next++) {
-          lines = linesOf(findings, next, reach);
+          lines = linesOf(findings.get(next), reach);
         }
         return lines.hasNext();
       }
@@ -207,11 +195,10 @@ public abstract sealed class Trace permits Recalls, Screen {
     return columns().stream().map(name -> cells.getOrDefault(name, BLANK)).toArray(Value[]::new);
   }
 
-  private Iterator<Line> linesOf(List<Finding> findings, int number, Reach reach) {
-    Finding finding = findings.get(number);
-    IntList above = reach.startsAbove(number);
-    if (finding.sparesItsStart) {
-      above.removeIf(start -> starts.get(start).part.equals(finding.key.part()));
+  private Iterator<Line> linesOf(Finding finding, Reach reach) {
+    IntList above = reach.startsAbove(finding.number());
+    if (finding.sparesItsStart()) {
+      above.removeIf(start -> starts.partOf(start).equals(finding.key().part()));
     }
     return above.isEmpty() ? Collections.emptyIterator() : linesOf(finding, above);
   }
@@ -223,14 +210,18 @@ public abstract sealed class Trace permits Recalls, Screen {
    * @param part that of the row
    */
   public final @Nullable String grounds(Value part, Predicate<Value[]> isWanted) {
-    List<Finding> findings =
-        conclude().stream().filter(each -> each.isSettled && each.key.part().equals(part)).toList();
+    conclude();
     var reach = new Reach(graph, findings, memory);
     for (int i = 0; i < findings.size(); i++) {
-      for (Iterator<Line> lines = linesOf(findings, i, reach); lines.hasNext(); ) {
+      Fuel.spend(1, 0);
+      Finding finding = findings.get(i);
+      if (!finding.isSettled() || !finding.key().part().equals(part)) {
+        continue;
+      }
+      for (Iterator<Line> lines = linesOf(finding, reach); lines.hasNext(); ) {
         Line line = lines.next();
         if (isWanted.test(line.values)) {
-          return grounds(line, findings.get(i), reach.way(line.start, findings.get(i)));
+          return grounds(line, finding, reach.way(line.start, i));
         }
       }
     }
@@ -249,7 +240,7 @@ public abstract sealed class Trace permits Recalls, Screen {
       body.add(atom("form__holds", above, above.lot(), below.part(), supplier, below.lot()) + ")");
     }
     int last = way.getInt(way.size() - 1);
-    if (finding.key.status().equals(UNKNOWN)) {
+    if (finding.key().status().equals(UNKNOWN)) {
       body.add(atom("form__basis", graph.node(graph.targetOf(last))) + ", _)");
     } else {
       addGrounds(finding, last, body);
@@ -257,17 +248,24 @@ public abstract sealed class Trace permits Recalls, Screen {
     return body.toString();
   }
 
-  private List<Finding> conclude() {
+  private void conclude() {
     for (int number = 0; number < starts.size(); number++) {
-      Start start = starts.get(number);
-      for (Value supplier : nonMembers.getOrDefault(start.part, List.of(origin))) {
-        graph.link(~number, start.node, Row.of(supplier, start.lot), false);
+      Starts.Start start = starts.get(number);
+      for (Value lot : start.calls()) {
+        int node = graph.number(Row.of(start.part(), origin, lot));
+        for (Value supplier : nonMembers.getOrDefault(start.part(), List.of(origin))) {
+          graph.link(~number, node, Row.of(supplier, start.lot()), false);
+        }
       }
     }
     records.conclude();
     for (int node = 0; node < graph.size(); node++) {
       Gap gap = records.gapOf(node);
-      boolean mayFind = gap != null || mayFind(node);
+      if (graph.isGroup(node)) {
+        judgeGroup(node, gap);
+        continue;
+      }
+      boolean mayFind = gap != null || doubt != null || mayFind(node);
       for (int edge = graph.firstInto(node); edge != Chains.END; edge = graph.nextInto(edge)) {
         Fuel.spend(1, 0);
         boolean hasJoined = graph.isBought(edge) && isMember.test(graph.label(edge).supplier());
@@ -276,41 +274,52 @@ public abstract sealed class Trace permits Recalls, Screen {
         }
       }
     }
-    return List.copyOf(byKey.values());
   }
 
   private void judge(int edge, int number, @Nullable Gap gap) {
     Node node = graph.node(number);
     Label label = graph.label(edge);
     judge(edge, node, label, gap != Gap.UNREAD && gap != Gap.NOT_UPGRADED);
-    if (gap != null) {
-      Finding finding = addUnknown(edge, node, label, Value.of(gap.words));
-      finding.isSettled |= gap != Gap.UNREAD;
-      finding.sparesItsStart &= gap == Gap.LOOP && node.member().equals(origin);
+    if (doubt != null && graph.sourceOf(edge) < 0) {
+      findings.addCertain(edge, keyOfUnknown(node, label), wordsOfUnknown(label, doubt));
+    } else if (gap != null && !(gap == Gap.NO_BILL && records.isRetired(number) && hasLeft(edge))) {
+      addUnknown(edge, node, label, gap);
     }
   }
 
-  /** Adds an edge to a finding that no missing peer could take away. */
-  final void addCertain(int edge, Finding.Key key, Value... words) {
-    Finding finding = findingAt(edge, key, words);
-    finding.isSettled = true;
-    finding.sparesItsStart = false;
+  private boolean hasLeft(int edge) {
+    int source = graph.sourceOf(edge);
+    return source >= 0 && graph.node(source).part().toString().startsWith(TraceRules.CHANGE);
   }
 
-  final Finding findingAt(int edge, Finding.Key key, Value... words) {
-    Finding finding = byKey.get(key);
-    if (finding == null) {
-      memory.reserve(2L * (OBJECT_BYTES + SizeLimits.textBytes(words, words.length)));
-      finding = new Finding(key, words);
-      byKey.put(key, finding);
+  /** A group is no part, so it shows only if its lines did not come. Its loop is its lot's too. */
+  private void judgeGroup(int number, @Nullable Gap gap) {
+    if (gap != null && gap != Gap.LOOP) {
+      Node group = graph.node(number);
+      Value part = requireNonNull(TraceRules.partOfGroup(group.part()));
+      var node = new Node(part, Records.ANY_LOT, group.member());
+      for (int edge = graph.firstInto(number); edge != Chains.END; edge = graph.nextInto(edge)) {
+        addUnknown(edge, node, new Label(graph.label(edge).supplier(), node.lot()), Gap.UNREAD);
+      }
     }
-    memory.reserve(EDGE_BYTES);
-    finding.add(edge, words);
-    return finding;
+  }
+
+  private void addUnknown(int edge, Node node, Label label, Gap gap) {
+    findings.add(
+        edge,
+        keyOfUnknown(node, label),
+        /* isSettled= */ gap != Gap.UNREAD,
+        /* sparesItsStart= */ gap == Gap.LOOP && node.member().equals(origin),
+        wordsOfUnknown(label, Value.of(gap.words)));
   }
 
   static Value settled(Finding finding) {
-    return Value.of(finding.isSettled ? "yes" : "no");
+    return Value.of(finding.isSettled() ? "yes" : "no");
+  }
+
+  /** What a lot, a topic or a value is compared by. A maker's rules may give other kinds. */
+  static Value folded(Value value) {
+    return value instanceof Text text ? Folding.keyOf(text) : value;
   }
 
   static Value least(Value one, Value other) {

@@ -4,7 +4,7 @@
  * with {@link org.peerlog.supply.trace.Trace}.
  *
  * <p>The records make a {@code LotGraph}. A form marks some of its edges with findings, and {@code
- * Reach} finds the starts above them. The graph lies in arrays that can spill, and each finding is
- * charged to the request.
+ * Reach} finds the starts above them. The graph, the starts, the statements and the findings all
+ * lie in arrays that can spill.
  */
 package org.peerlog.supply.trace;

@@ -3,7 +3,6 @@ package org.peerlog.supply.trace;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.peerlog.supply.trace.PlainModel.key;
 import static org.peerlog.supply.trace.RandomConsortium.ASKER;
 import static org.peerlog.supply.trace.RandomConsortium.CAUTIOUS;
 import static org.peerlog.supply.trace.RandomConsortium.MEMBERS;
@@ -13,13 +12,9 @@ import static org.peerlog.supply.trace.RandomConsortium.TODAY;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,7 +31,10 @@ import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
 import org.peerlog.client.Verdict;
 
-/** Both forms give what the {@link PlainModel} does. {@code -Dtraces=1000} tries more seeds. */
+/**
+ * Both forms, in consortia that no honest {@link World} gives. {@code -Dtraces=1000} tries more
+ * seeds.
+ */
 class RandomTracesTest {
   private static InProcessCluster cluster;
   private static Map<String, Map<String, Set<List<String>>>> stored = Map.of();
@@ -75,62 +73,42 @@ class RandomTracesTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void theFormsAgreeWithThePlainModel(long seed) throws IOException {
+  void theVerdictNamesTheSilentAndEachSettledRowHasAProof(long seed) throws IOException {
     var world = new RandomConsortium(seed);
+    store(Map.of()); // Or the last seed's lines would count as having left.
     store(world.facts);
-    var model = new PlainModel(world.facts, Set.of(SILENT), Set.of(NOT_UPGRADED), ASKER, TODAY);
     PeerClient asker = seed % 2 == 0 ? cluster.owner(ASKER) : cluster.owner(ASKER).asAuditor();
-
-    Query recalls = Query.ofForm("recalls").on(TODAY);
-    checkRecalls(world, asker, recalls, model.recalls(model.starts()));
     String part = world.anyPart();
-    String lot = world.anyLot();
-    checkRecalls(
-        world,
-        asker,
-        recalls.with("part", part).with("lot", lot),
-        model.recalls(model.start(part, lot)));
-
+    Query recalls = Query.ofForm("recalls").on(TODAY);
     Query screen = Query.ofForm("screen").on(TODAY).with("topic", "oriGin");
-    checkScreen(world, asker, screen, model.screen("origin", model.products()));
-    checkScreen(world, asker, screen.with("part", part), model.screen("origin", List.of(part)));
-  }
-
-  private static void checkRecalls(
-      RandomConsortium world, PeerClient asker, Query form, Set<List<String>> wanted)
-      throws IOException {
-    List<List<String>> rows =
-        ask(world, asker, form).rows().stream()
-            .map(
-                row ->
-                    IntStream.of(0, 1, 2, 3, 4, 5, 6, 7, 9)
-                        .mapToObj(
-                            i -> i == 1 || i == 5 ? key((String) row.get(i)) : (String) row.get(i))
-                        .toList())
-            .toList();
-    assertThat(rows).doesNotHaveDuplicates().hasSameElementsAs(wanted);
-  }
-
-  private static void checkScreen(
-      RandomConsortium world, PeerClient asker, Query form, PlainModel.Screening wanted)
-      throws IOException {
-    Answer answer = ask(world, asker, form);
-    Map<List<String>, Set<String>> products = new HashMap<>();
-    for (List<Object> row : answer.rows()) {
-      List<String> finding =
-          IntStream.range(0, 5)
-              .mapToObj(i -> i == 2 ? key((String) row.get(i)) : (String) row.get(i))
-              .toList();
-      assertThat(
-              products.put(finding, new TreeSet<>(List.of(row.get(5).toString().split(", ", -1)))))
-          .isNull();
+    for (Query form :
+        List.of(recalls, recalls.with("part", part).with("lot", world.anyLot()), screen)) {
+      assertThat(ask(world, asker, form).rows()).doesNotHaveDuplicates();
     }
-    assertThat(products).isEqualTo(wanted.products());
-    Map<String, Long> values = new TreeMap<>();
-    Verdicts.require(answer.outcome())
-        .values()
-        .forEach((value, count) -> values.put(key(value), count));
-    assertThat(values).isEqualTo(wanted.values());
+
+    // The audit is worked out apart, so it is a witness of what is unknown.
+    Answer audit = asker.ask(Query.ofForm("upstream").on(TODAY).with("part", part));
+    List<Object> unknown =
+        audit.rows().stream()
+            .filter(row -> row.get(audit.columns().indexOf("Settled")).equals("yes"))
+            .filter(
+                row ->
+                    row.get(audit.columns().indexOf("Reasons"))
+                        .toString()
+                        .contains("unknown_contents"))
+            .map(row -> row.get(audit.columns().indexOf("Part")))
+            .toList();
+    for (Query form : List.of(recalls.with("lot", "*"), screen)) {
+      Answer answer = ask(world, asker, form.with("part", part));
+      Set<Object> found =
+          answer.rows().stream()
+              .filter(row -> row.get(answer.columns().indexOf("Status")).equals("unknown"))
+              .map(row -> row.get(answer.columns().indexOf("Part")))
+              .collect(toSet());
+      if (audit.rows().stream().noneMatch(row -> row.contains(NOT_UPGRADED))) {
+        assertThat(found).containsAll(unknown);
+      }
+    }
   }
 
   /** Checks the verdict, and that a settled row has a proof. */

@@ -20,6 +20,7 @@ import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.server.http.exchange.Bodies;
 import org.peerlog.server.http.exchange.Call;
@@ -177,7 +178,15 @@ public final class QueryChecker {
     }
     if (request.form() instanceof Form form) {
       try {
-        form.check(snapshot);
+        Text own = call.peer().name();
+        form.check(
+            snapshot,
+            relation ->
+                call.isOwner()
+                    || snapshot
+                        .currentProgram()
+                        .exportsSince(
+                            snapshot.program(), relation, export -> export.admits(own, own, own)));
       } catch (IllegalArgumentException e) {
         throw Refusal.invalid(String.valueOf(e.getMessage()));
       }

@@ -1,0 +1,234 @@
+package org.peerlog.supply.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.cli.InProcessCluster;
+import org.peerlog.cli.output.Verdicts;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Changes;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
+import org.peerlog.client.StandardRules;
+import org.peerlog.client.Verdict;
+
+/** What no {@link World} has: mistaken questions, members' own rules, and many lots. */
+class TraceEdgesTest {
+  private static final String DAY = "2026-01-01";
+  private static final String FAR = "2099-01-01";
+  private static final List<String> NAMES =
+      IntStream.range(0, 9).mapToObj(number -> "member-" + (char) ('a' + number)).toList();
+  private static final Iterator<String> UNUSED = NAMES.iterator();
+  private static InProcessCluster cluster;
+
+  private final String name = UNUSED.next();
+  private final PeerClient peer = cluster.owner(name);
+
+  @BeforeAll
+  static void found(@TempDir Path folder) throws Exception {
+    cluster =
+        new InProcessCluster(folder, Stream.concat(Stream.of("mill"), NAMES.stream()).toList());
+    cluster.owner("mill").installRules(StandardRules.text());
+    cluster
+        .owner("mill")
+        .write(
+            raw(raw(new Changes(), "BAR"), "ROD")
+                .add("notice", "N-1", "BAR", "mill", "H-7", "cracks", DAY));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  private static Changes raw(Changes changes, String part) {
+    return changes.add("part", part).add("raw", part);
+  }
+
+  private Changes door(String rules) throws IOException {
+    peer.installRules(rules);
+    return new Changes()
+        .add("part", "DOOR")
+        .add("product", "DOOR")
+        .add("bom", "DOOR", "BAR", "mill", 1);
+  }
+
+  private static Query recall(String part, String lot) {
+    return Query.ofForm("recalls").with("part", part).with("lot", lot);
+  }
+
+  /** Each row's part, status and note. */
+  private List<String> rows(Query form) throws IOException {
+    Answer answer = peer.ask(form);
+    var _ = answer.requireComplete();
+    return answer.rows().stream()
+        .map(row -> "%s %s %s".formatted(row.get(3), row.get(9), row.get(11)).strip())
+        .toList();
+  }
+
+  @Test
+  void aLotOrPartThatThePeerDoesNotKnowIsAFindingThatSaysSo() throws IOException {
+    peer.write(
+        door(StandardRules.text())
+            .add("lot_input", "DOOR", "SN-0042", "BAR", "mill", "H-8")
+            .add("bom", "DOOR", "ROD", "mill", 1));
+    assertThat(rows(recall("DOOR", "sn-0042"))).isEmpty();
+    assertThat(rows(recall("DOOR", "SN-42")))
+        .anyMatch(row -> row.matches("DOOR unknown .*not this one.*"));
+    for (String part : List.of("BAR", "DOORS")) {
+      assertThat(rows(recall(part, "H-7")))
+          .singleElement()
+          .asString()
+          .contains("not one of your parts");
+    }
+  }
+
+  @Test
+  void aLotWithASeparateAccentIsTheSameLot() throws IOException {
+    peer.write(
+        raw(door(StandardRules.text()), "SHIM")
+            .add("notice", "N-2", "SHIM", name, "M\u00C4RZ-7", "cracks", DAY));
+    for (String lot : List.of("MA\u0308RZ-7", "\uFEFFmärz-7")) {
+      assertThat(rows(recall("SHIM", lot))).containsExactly("SHIM affected");
+    }
+  }
+
+  @Test
+  void aLotFromTheMembersOwnRuleIsFoundInAnySpelling() throws IOException {
+    String own =
+        """
+        .decl batch(p: text, l: text, c: text, m: text, w: text).
+        lot_input(P, L, C, M, W) :- batch(P, L, C, M, W).
+        """;
+    peer.write(
+        door(StandardRules.text() + own)
+            .add("batch", "DOOR", "sn-1", "BAR", "mill", "h-7")
+            .add("batch", "DOOR", "SN-2", "BAR", "mill", "H-7")
+            .add("lot_input", "DOOR", "sn-3", "BAR", "mill", "H-8"));
+    assertThat(rows(Query.ofForm("recalls"))).filteredOn("BAR affected"::equals).hasSize(2);
+    assertThat(rows(recall("DOOR", "SN-3"))).isEmpty();
+  }
+
+  @Test
+  void aLineThatLeadsToItsOwnPartIsNoBill() throws IOException {
+    peer.installRules(StandardRules.text());
+    peer.write(
+        new Changes()
+            .add("part", "BOX")
+            .add("outside", "Gearwell")
+            .add("bom", "BOX", "BOX", "Gearwell", 1));
+    assertThat(rows(recall("BOX", "*")))
+        .isNotEmpty()
+        .allMatch(row -> row.contains("unknown no bill"));
+  }
+
+  @Test
+  void aReplacedLineStaysInEarlierLotsAloneAndOutlivesItsPartsRows() throws IOException {
+    peer.write(
+        door(StandardRules.text())
+            .add("outside", "Stickwell")
+            .add("raw", "TAPE")
+            .add("bom", "DOOR", "TAPE", "Stickwell", 1)
+            .add("shipment", "DOOR", "S-1", "Air", DAY));
+    peer.write(
+        new Changes()
+            .remove("bom", "DOOR", "BAR", "mill", 1)
+            .remove("bom", "DOOR", "TAPE", "Stickwell", 1)
+            .remove("raw", "TAPE")
+            .remove("outside", "Stickwell")
+            .add("bom", "DOOR", "ROD", "mill", 1));
+    peer.write(
+        new Changes()
+            .add("shipment", "DOOR", "S-2", "Air", DAY)
+            .add("shipment", "DOOR", "s-1", "Jet", DAY));
+    assertThat(rows(recall("DOOR", "S-1"))).hasSize(2).containsOnly("BAR possibly affected");
+    assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
+    assertThat(rows(recall("DOOR", "*"))).isEmpty();
+
+    peer.write(
+        new Changes()
+            .allowWithdrawals()
+            .remove("shipment", "DOOR", "S-1", "Air", DAY)
+            .remove("shipment", "DOOR", "s-1", "Jet", DAY));
+    peer.write(new Changes().add("shipment", "DOOR", "S-1", "Air", DAY));
+    assertThat(rows(recall("DOOR", "S-1")))
+        .as("a lot that was withdrawn and loaded anew")
+        .isEmpty();
+  }
+
+  @Test
+  void lotsShowNothingOfABillThatTheRulesHoldBack() throws IOException {
+    String rules =
+        StandardRules.text()
+            .replace(
+                "bom(A, P, S, Q), not outside(S).",
+                "bom(A, P, S, Q), not outside(S), A != \"DOOR\".");
+    peer.write(door(rules).add("lot_input", "DOOR", "S-1", "BAR", "mill", "H-7"));
+    for (String lot : List.of("*", "S-1")) {
+      String holds = "?- form__holds@\"%s\"(\"DOOR\", \"%s\", P, S, L).".formatted(name, lot);
+      Answer answer = cluster.owner("mill").ask(holds);
+      assertThat(answer.requireComplete().stats().rows()).isZero();
+      assertThat(rows(recall("DOOR", lot))).singleElement().asString().startsWith("DOOR unknown");
+    }
+  }
+
+  @Test
+  void thePartStarHasNoDeclarations() throws IOException {
+    peer.write(
+        door(StandardRules.text())
+            .add("outside", "Quiet")
+            .add("raw", "COAT")
+            .add("bom", "DOOR", "COAT", "Quiet", 1)
+            .add("declaration", "*", "Quiet", "origin", "CN", FAR, ""));
+    String ask = "?- form__declaration@\"" + name + "\"(\"%s\", \"ORIGIN\", M, _, V, _).";
+    assertThat(cluster.owner("mill").ask(ask.replace("%s", "COAT")).rows()).isNotEmpty();
+    assertThat(cluster.owner("mill").ask(ask.replace("%s", "*")).rows()).isEmpty();
+  }
+
+  @Test
+  void aNarrowedExportIsDeniedAndAClosedListTellsOfNoTopic() throws IOException {
+    String rules =
+        StandardRules.text()
+            .replace("certificate_of, evidence, accepted.", "certificate_of, accepted.")
+            .replace("restricts, bought_only to self", "bought_only to self");
+    peer.write(door(rules).add("restricted", "origin", "XX", "list"));
+    for (String topic : List.of("origin", "pfas")) {
+      Answer answer = peer.asAuditor().ask(Query.ofForm("screen").with("topic", topic));
+      assertThat(Verdicts.require(answer.outcome()).missing())
+          .map(Verdict.Missing::reason)
+          .map(String::valueOf)
+          .isNotEmpty()
+          .allMatch("denied"::equalsIgnoreCase);
+    }
+  }
+
+  @Test
+  void theFactsReadFollowTheLotsAndNotTheBillTheNoticesOrOtherShipments() throws IOException {
+    int lots = 3_000;
+    Changes made = door(StandardRules.text());
+    for (int i = 0; i < 300; i++) {
+      raw(made, "RIVET-" + i).add("bom", "DOOR", "RIVET-" + i, name, 1);
+      made.add("notice", "OLD-" + i, "DOOR", name, "OLD-" + i, "bad", DAY);
+    }
+    for (int i = 0; i < lots; i++) {
+      made.add("shipment", "DOOR", "sn-" + i, "Air", DAY);
+      made.add("lot_input", "DOOR", "Sn-" + i, "BAR", "mill", "H-" + i);
+    }
+    peer.write(made);
+    Answer all = peer.ask(Query.ofForm("recalls"));
+    assertThat(all.rows()).hasSize(1);
+    assertThat(all.requireComplete().stats().factsRead()).isLessThan(30L * lots);
+    Answer one = peer.ask(recall("DOOR", "SN-7"));
+    assertThat(one.rows()).hasSize(1);
+    assertThat(one.requireComplete().stats().factsRead()).isLessThan(lots);
+  }
+}
