@@ -10,7 +10,7 @@ figure belongs to the commit that it names, and losing designs can be run from t
 | between nodes | [transport](transport.md), [the cost of a frame](frame-cost.md), [what an audit costs a hundred nodes](node-cost.md), [the thread that evaluates](worker-threads.md), [pulled walks](pulled-walks.md) and [their records](walk-records.md), [one walk for day and night](one-walk.md), [one table at the origin](one-table.md), [visits with no state](stateless-visits.md) and [their origin](visits-at-the-origin.md), [kept tables at the origin](kept-tables-at-the-origin.md), [confirming kept records](kept-tables.md), [later nights and the monitor's](later-nights.md), [a site's fixed cost](site-cost.md) and [its misses](site-misses.md), [fewer frames and bytes](frames-and-bytes.md), [sorting at the origin](sorting-office.md), [the relay at 40 ms](relay-rounds.md), [verified paths](verified-paths.md) and [their tickets](path-tickets.md), [probes for loops](probes.md), [200 audits a second at 40 ms](wide-area.md), [lost packets](packet-loss.md), [failure detection](failure-detection.md), [failover](failover.md), [a member that breaks the protocol](lying-member.md) |
 | the edge | [HTTP and CSV](http-edge.md), [budgets](budgets.md), [limits on sizes](size-limits.md), [fairness](fairness.md), [tokens and the disclosure log](access.md), [safe defaults](safe-defaults.md), [ending a right](ending-rights.md), [what leaves a peer](what-leaves-a-peer.md), [guessed part numbers](sweeps.md), [old versions and forgetting](forgetting.md), [an owner's key](owners-key.md), [the authority's key and revocation](authority.md), [the client and command line](client-and-command-line.md), [the console](console.md), [signed records](signed-records.md), [the monitor, the portfolio page and Python](monitor.md), [what looks like a pass](only-a-pass-is-green.md), [one token beside another's attack](isolation.md) |
 | files and documents | [a contract for columns](a-contract-for-columns.md), [row counts](row-counts.md), [short years](short-years.md), [one reader of CSV, or two](one-csv-reader.md), [older and shorter documents](document-editions.md), ["no dependencies"](no-dependencies.md), [HTTP's own rules](http-semantics.md) |
-| what an audit accepts | [revocations](revocations-always-bite.md), [the scope of a waiver](scoped-waivers.md), [confirmed proofs](confirmed-proofs.md), [looking ahead under a member's own rules](expiring-own-certificates.md), [recalls and screening](recalls.md) |
+| what an audit accepts | [revocations](revocations-always-bite.md), [what a recall reads](what-a-recall-reads.md), [the scope of a waiver](scoped-waivers.md), [confirmed proofs](confirmed-proofs.md), [looking ahead under a member's own rules](expiring-own-certificates.md), [recalls and screening](recalls.md) |
 | restores and rebuilds | [a rebuilt primary checks its replica](checked-rebuilds.md), [a skip is no write](skips-are-no-writes.md), [epochs in verdicts](epochs-in-verdicts.md), [handing over the key of the codes](handing-over-code-keys.md) |
 | operating it | [rolling upgrades](rolling-upgrades.md), [joining, packages and status](joining-and-packages.md), [starting a command](command-start.md) |
 | what was wrong | [each bug, by its number](bugs), [limits for which we know no fix](limits-without-a-fix.md), [what the review of the language left without a case](language-review.md), [suspicions about tokens and operations](membership-suspicions.md), [what became of every suspicion](suspicions.md), [the final review](final-review.md), [the review of walks and tickets](review-of-walks-and-tickets.md) |

@@ -3,7 +3,8 @@
 from collections.abc import Iterable
 from typing import Any
 
-from model import CERTIFIER, Member, Model, Part, Row, closure, key
+from model import CERTIFIER, Member, Model, Part, Row, closure
+from past import key
 
 Json = dict[str, Any]
 

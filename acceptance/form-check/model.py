@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from functools import cache
 from typing import Any, NamedTuple, TypeVar
 
+from past import Past, key
+
 T = TypeVar("T")
 Row = tuple[Any, ...]
 Part = tuple[str, str]
@@ -21,6 +23,7 @@ class Member:
 
     facts: Mapping[str, frozenset[Row]] = field(default_factory=dict)
     habits: frozenset[str] = frozenset()
+    past: Past = field(default_factory=Past, compare=False)
 
 
 class Lot(NamedTuple):
@@ -31,10 +34,8 @@ class Lot(NamedTuple):
     """The member that has its bill: the maker, or a non-member's buyer."""
     lot: str
     buyer: str
-
-
-def key(text: str) -> str:
-    return text.strip().upper()
+    has_left: bool = False
+    """Whether it is there by a line that has left the buyer's bills."""
 
 
 def closure(starts: Iterable[T], children: Callable[[T], Iterable[T]]) -> set[T]:
@@ -75,7 +76,11 @@ class Model:
         return member in self.members and member not in self.unread
 
     def holder(self, buyer: str, supplier: str) -> str:
-        return buyer if self.about(buyer, "outside", supplier) else supplier
+        return buyer if self.is_outside(buyer, supplier) else supplier
+
+    def is_outside(self, buyer: str, supplier: str) -> bool:
+        was = any(line[2] == supplier != buyer for each in self.members[buyer].past.changes for line in each.own)
+        return bool(self.about(buyer, "outside", supplier) or was and not self.about(buyer, "bom", supplier, column=2))
 
     def lines(self, part: Part) -> set[tuple[str, str]]:
         number, member = part
@@ -211,7 +216,75 @@ class Model:
         if not inputs:
             inputs = {(row[2], row[3], "*") for row in recorded}
         inputs |= {(*line, "*") for line in self.lines((lot.part, lot.holder)) - {each[:2] for each in inputs}}
-        return {Lot(part, maker, self.holder(lot.holder, maker), each, lot.holder) for part, maker, each in inputs}
+        own = {row[2:] for row in recorded if key(row[1]) == lot.lot}
+        inputs |= {
+            (lot.part, seller, lot.lot)
+            for seller in self.sellers(lot)
+            if not any(row[:2] == (lot.part, seller) for row in own)
+        }
+        named = {row[:2] for row in own} - {row[:2] for row in own if row[2] == "*"}
+        return {Lot(part, maker, self.holder(lot.holder, maker), each, lot.holder) for part, maker, each in inputs} | {
+            Lot(part, maker, self.holder(lot.holder, maker), "*", lot.holder, has_left=True)
+            for part, maker in self.former_lines(lot, named)
+        }
+
+    def uses_own(self, member: str, part: str) -> bool:
+        return any(row[2] == member for row in self.about(member, "bom", part, column=1))
+
+    def sources(self, lot: Lot) -> set[str]:
+        """The non-members from which its holder has that number."""
+        if not self.readable(lot.holder) or self.has(lot.holder, "old"):
+            return set()
+        names = {row[2] for row in self.about(lot.holder, "bom", lot.part, column=1)}
+        names |= {row[3] for row in self.about(lot.holder, "lot_input", lot.part, column=2)}
+        noticed = {row[2] for row in self.about(lot.holder, "notice", lot.part, column=1)}
+        return {each for each in names if self.about(lot.holder, "outside", each)} | {
+            each for each in noticed if self.is_outside(lot.holder, each)
+        }
+
+    def sellers(self, lot: Lot) -> set[str]:
+        """The members whose part its holder only passes on."""
+        member, part = lot.holder, lot.part
+        if self.has(member, "old") or self.about(member, "bom", part) or self.uses_own(member, part):
+            return set()
+        names = {row[2] for row in self.about(member, "bom", part, column=1)}
+        offers = any(self.about(member, table, part) for table in ("raw", "product", "shipment"))
+        return {each for each in names if offers and not self.about(member, "outside", each)}
+
+    def former_lines(self, lot: Lot, named: set[Row]) -> set[Row]:
+        """Those that have left since the lot came, at any depth of its holder's bills, but for what it traces."""
+        changes = self.members[lot.holder].past.changes
+        found: set[Row] = set()
+
+        def below(step: tuple[str, int, bool]) -> set[tuple[str, int, bool]]:
+            part, since, is_top = step
+            first = next((at for at in range(since, len(changes)) if part in changes[at].touched), None)
+            if first is None:
+                return set()
+            skipped = named if is_top else set()
+            lost = {line[1:] for each in changes[first:] for line in each.lost if line[0] == part} - skipped
+            found.update(lost)
+            lines = lost | (self.lines((part, lot.holder)) - skipped)
+            return {(each, first, False) for each, maker in lines if self.holder(lot.holder, maker) == lot.holder}
+
+        if lot.lot != "*":
+            closure([(lot.part, self.members[lot.holder].past.born.get((lot.part, lot.lot), 0), True)], below)
+        return found
+
+    def is_unrecorded(self, part: str, lot: str) -> bool:
+        """Whether the asker records lots of that part, but not this one."""
+        lots = {key(row[1]) for table in ("shipment", "lot_input") for row in self.about(self.asker, table, part)}
+        lots |= {key(row[4]) for row in self.about(self.asker, "lot_input", part, column=2)} - {"*"}
+        return bool(lots) and lot not in lots | {"*"}
+
+    def counts(self, lot: Lot, issuer: str, notice: Row) -> bool:
+        """Whether a notice for its number is for its maker, by any name."""
+        if notice[2] in {lot.maker, lot.holder} | (self.sources(lot) if lot.maker == lot.holder else set()):
+            return True
+        return notice[2] == issuer == lot.buyer and not self.makes(issuer, lot.part)
+
+    def makes(self, member: str, part: str) -> bool:
+        return self.uses_own(member, part) or all(self.about(member, table, part) for table in ("bom", "part"))
 
     def contained(self, product: str, lot: str) -> set[Lot]:
         return closure([Lot(product, self.asker, self.asker, key(lot), self.asker)], self.contents)
@@ -219,6 +292,9 @@ class Model:
     def untraceable(self, lot: Lot, product: str) -> bool:
         """Earlier rules do not say which parts are raw, so a loop through them is found only in their own part."""
         part = (lot.part, lot.holder)
+        if lot.has_left and self.readable(lot.holder) and not self.has_bill(part):
+            if any(lot.part in each.known for each in self.members[lot.holder].past.changes):
+                return False
         if (
             self.readable(lot.holder)
             and self.only_loops(part)
@@ -236,13 +312,29 @@ class Model:
     def recalls(self, starts: Iterable[tuple[str, str, str]]) -> set[Row]:
         """Rows of product, lot, customer, part, maker, part's lot, notice, issuer and status."""
         found: set[Row] = set()
-        for start in starts:
-            for lot in self.contained(*start[:2]):
+        contents = {start: self.contained(*start[:2]) for start in starts}
+        # The asker's notice under its own name, for a part that it buys, counts wherever that part is.
+        bought = {
+            (lot.maker, notice)
+            for lots in contents.values()
+            for lot in lots
+            for notice in self.about(self.asker, "notice", lot.part, column=1)
+            if lot.buyer == self.asker != lot.holder
+            and notice[2] == self.asker
+            and self.counts(lot, self.asker, notice)
+            and (key(notice[3]) in (lot.lot, "*") or lot.lot == "*")
+        }
+        for start, lots in contents.items():
+            if self.is_unrecorded(*start[:2]):
+                found.add((*start, start[0], self.asker, "", "", "", "unknown"))
+            for lot in lots:
                 if self.untraceable(lot, start[0]):
                     found.add((*start, lot.part, lot.maker, "", "", "", "unknown"))
                 for issuer in filter(self.readable, {lot.holder, lot.buyer, self.asker}):
-                    for notice, part, maker, named, _, day in self.about(issuer, "notice", lot.part, column=1):
-                        if maker in (lot.maker, lot.holder) and day <= self.today:
+                    for row in self.about(issuer, "notice", lot.part, column=1):
+                        notice, part, _, named, _, day = row
+                        is_bought = issuer == self.asker and bool({(lot.maker, row), (lot.holder, row)} & bought)
+                        if (self.counts(lot, issuer, row) or is_bought) and day <= self.today:
                             sure = key(named) in (lot.lot, "*")
                             if sure or lot.lot == "*":
                                 found.add(
@@ -268,6 +360,11 @@ class Model:
 
         return of(lot.part, lot.maker) or ([] if of(lot.part, lot.holder) else of("*", lot.maker))
 
+    def declared_by_buyer(self, lot: Lot, topic: str) -> list[Row]:
+        """Those under its buyer's name, which can be findings, but cover nothing."""
+        rows = self.about(lot.holder, "declaration", lot.part)
+        return [row for row in rows if row[1] == lot.holder and key(row[2]) == key(topic)]
+
     def screen(self, topic: str, products: Iterable[str]) -> tuple[set[Row], dict[str, int]]:
         """Rows of product, part, maker, value, list and status; and the number of parts for each value."""
         found: set[Row] = set()
@@ -282,7 +379,7 @@ class Model:
                 declared = self.declared(lot, topic)
                 if not any(row[4] >= self.today for row in declared):
                     found.add((*about, "", "", "undeclared"))
-                for value in {key(row[3]) for row in declared}:
+                for value in {key(row[3]) for row in declared + self.declared_by_buyer(lot, topic)}:
                     parts[value].add(about[1:])
                     lists = [
                         row[2]

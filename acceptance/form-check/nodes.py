@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from cluster import Cluster, Refused, default_launcher, free_ports
@@ -97,7 +98,7 @@ class Nodes:
                 else rules_of(wanted, self.standard["old" in wanted.habits], self.names)
             )
             self.write(
-                peer, "PUT", "/rules?widen=true&discard_own_rules=true", rules, Member(before.facts, wanted.habits)
+                peer, "PUT", "/rules?widen=true&discard_own_rules=true", rules, replace(before, habits=wanted.habits)
             )
         if wanted.facts != before.facts:
             change: Json = {"if_version": self.version(peer)}
@@ -110,7 +111,8 @@ class Nodes:
             flags = "?skip_check=names,quantities,assemblies,revocations,outside"
             is_earlier = self.cluster.peers[peer]["primary"] in self.earlier
             flags += "&allow_removals=true" if is_earlier else "&allow_withdrawals=true"
-            self.write(peer, "POST", "/facts" + flags, json.dumps(change), wanted)
+            past = before.past.after(before.facts, wanted.facts, set(self.cluster.peers) - {peer})
+            self.write(peer, "POST", "/facts" + flags, json.dumps(change), replace(wanted, past=past))
 
     def write(self, peer: str, method: str, path: str, body: str, after: Member) -> None:
         """Facts are sent again until their fate is known. A conflict then means that an earlier try took effect."""

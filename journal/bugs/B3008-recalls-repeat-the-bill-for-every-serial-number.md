@@ -1,10 +1,8 @@
 # B3008: `recalls` can't finish for some thousands of serial numbers of an ordinary product
 
-- Status: open
+- Status: mended
 - Promises: P244, P29, P50
-- Tests: forms/recalls_repeat_the_bill_for_every_serial_number.py
-- Kind: overload
-- Symptom: `recalls` can't finish for some thousands of serial numbers of an ordinary product.
+- Tests: TraceEdgesTest, forms/recalls_repeat_the_bill_for_every_serial_number.py
 
 ## How it showed
 
@@ -14,3 +12,7 @@ An independent test of the query core and the forms found it at 55954b78. The ca
   5,000 serial numbers took 26 s and read 1.5 million facts; 10,000 did not finish. With a bill of 3 lines, 20,000 take 2 s. The machine had other work on other cores.
 - Cause: `form__content` in `TraceRules` gives each lot all the lines that no input matches. So each lot's record reads, sends and links the whole bill again.
 - Fix: let a lot's record have only its inputs and the lines that they match. The rest is one node for each part and set of matched lines, which lots share.
+
+## How it was mended
+
+A lot with over 16 untraced lines now has one edge to a group, which has the rest of the bill and is shared by all lots that trace the same lines. See [the design](../what-a-recall-reads.md), which also has the cost.

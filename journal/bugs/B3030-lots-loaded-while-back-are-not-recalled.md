@@ -1,10 +1,8 @@
 # B3030: lots that are loaded while the primary is back on 0.3.0 are missed by every later recall
 
-- Status: open
+- Status: mended
 - Promises: P244, P248, P45, P394
-- Tests: operator/lots_loaded_while_back_are_not_recalled.py
-- Kind: false-pass
-- Symptom: Lots that are loaded while the primary is back on 0.3.0 are missed by every later recall.
+- Tests: SpellingsTest, operator/lots_loaded_while_back_are_not_recalled.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of saved data and the operator's tools found it at 55954b78.
 - **Cause.** `form__recorded` in `TraceRules` finds a lot that is not in capitals only through `lot_spelling`. `TraceChecks.checkRows` fills that table from the rows that a write adds. Release 0.3.0 takes the rows, since the rules declare the table, and writes no spellings. A later sync of the same file adds nothing, so they never come.
 - **Fix.** Do not let an answer rest on a table that only the write path of one release keeps. Have the store index `upper(trim(lot))`. Or note up to which version the spellings are whole, and have a primary of this release mend them, with the lots `unknown` until it has.
 - **Seen:** 2 of 2 runs. The control passes.
+
+## How it was mended
+
+The store now indexes a lot's folded key itself (`Spellings`), in the write that saves the fact, and makes that index anew at a start if another release has written since. No answer reads the spellings in `lot_spelling`. The case now goes back to 0.4.0, which keeps no such index. See [the design](../what-a-recall-reads.md), which also has the cost.

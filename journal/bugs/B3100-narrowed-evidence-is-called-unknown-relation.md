@@ -1,10 +1,8 @@
 # B3100: `recalls` and `screen` say `unknown_relation` of a maker that has narrowed an export
 
-- Status: open
+- Status: mended
 - Promises: P33, P151, P357
-- Tests: forms/narrowed_evidence_is_called_unknown_relation.py
-- Kind: answer
-- Symptom: `recalls` and `screen` say `unknown_relation` of a maker that has narrowed an export.
+- Tests: TraceEdgesTest, forms/narrowed_evidence_is_called_unknown_relation.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent record of clients' requests under faults found it at 55954b78. Th
 - **Cause:** `TraceRules.narrowestExport` exports the derived relations only as widely as all of `source`, `component` and `evidence`. `Exports.refusal` tests only the first of the relation's written names, finds that exported, and falls through to `UNKNOWN_RELATION`.
 - **Fix:** test the export of the called relation itself, and name the first of those three that the caller may not read.
 - **Seen:** in every run of the case, and about 500 times in the records.
+
+## How it was mended
+
+`Exports.refusal` now tests each export that a derived relation needs, and names the first that is closed.

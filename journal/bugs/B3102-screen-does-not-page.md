@@ -1,10 +1,8 @@
 # B3102: `screen` does not page, and ends with `limit` where `portfolio` and `recalls` complete
 
-- Status: open
+- Status: mended
 - Promises: P27, P50, P145
 - Tests: forms/screen_does_not_page.py
-- Kind: answer
-- Symptom: `screen` does not page, and ends with `limit` where `portfolio` and `recalls` complete.
 
 ## How it showed
 
@@ -17,3 +15,7 @@ An independent record of clients' requests under faults found it at 55954b78. Th
   `AnswerStream.fellBehind` gives its words to any account that is too large.
 - **Fix:** number the distinct declarations, and keep one int for each part in paged arrays, as `EvidenceRows` does with its patterns. Make the findings one at a time as the rows are written, as `Portfolio.rows` does.
 - **Seen:** in every run of the case, and 5 times in the records.
+
+## How it was mended
+
+Declarations, notices, starts and findings are now numbers in arrays that can spill (`FindingTable`, `Starts`, `Notices`, `DeclaredValues`), and a row is made when it is written. See [the design](../what-a-recall-reads.md), which also has the cost.

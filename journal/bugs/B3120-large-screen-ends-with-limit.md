@@ -1,10 +1,8 @@
 # B3120: a screen of the usual portfolio ends with `limit`
 
-- Status: open
+- Status: mended
 - Promises: P246, P103, P50
 - Tests: size/large_screen_ends_with_limit.py
-- Kind: answer
-- Symptom: A screen of the usual portfolio ends with `limit`.
 
 ## How it showed
 
@@ -16,3 +14,7 @@ An independent test at the system's limits found it at 55954b78. The cause and t
 - **Cause:** `Screen.addStatement` keeps each part's declaration as objects, which `Trace.kept` charges at over 256 bytes, and a `*` is repeated for every part. `Trace.findingAt` takes over 512 bytes for a finding. Neither can page. The false words are from `AnswerStream.fellBehind`, which `interrupted` calls for any revoked account.
 - **Fix:** Number the distinct declarations in a `RowSet`, and chain those numbers by node in paged arrays. Make findings one node at a time, as `ProductFindings` does. Blame the client only if rows wait for it.
 - **How often:** 3 of 3 at full size; 2 of 2 runs of the case.
+
+## How it was mended
+
+Declarations, notices, starts and findings are now numbers in arrays that can spill (`FindingTable`, `Starts`, `Notices`, `DeclaredValues`), and a row is made when it is written. See [the design](../what-a-recall-reads.md), which also has the cost.

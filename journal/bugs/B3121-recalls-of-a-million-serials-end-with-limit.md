@@ -1,10 +1,8 @@
 # B3121: `recalls` ends with `limit` at a member that has shipped a million serial numbers
 
-- Status: open
+- Status: mended
 - Promises: P244, P103, P50, P145
 - Tests: size/recalls_of_a_million_serials_end_with_limit.py
-- Kind: answer
-- Symptom: `recalls` ends with `limit` at a member that has shipped a million serial numbers.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test at the system's limits found it at 55954b78. The cause and t
 - **Cause:** Starts do not page. Each is a `Trace.Start` with a `TreeMap`, charged by `Trace.kept`, and also rows in the tables of `form_start`, `form_key` and `form_lot` at the origin's site. We did not measure the shares.
 - **Fix:** Keep starts and customers in paged arrays, by the node's number, and feed them to the walk from the index.
 - **How often:** 4 of 4.
+
+## How it was mended
+
+Declarations, notices, starts and findings are now numbers in arrays that can spill (`FindingTable`, `Starts`, `Notices`, `DeclaredValues`), and a row is made when it is written. See [the design](../what-a-recall-reads.md), which also has the cost.

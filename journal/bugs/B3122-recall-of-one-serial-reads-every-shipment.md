@@ -1,10 +1,8 @@
 # B3122: the recall of one serial number reads all shipments of its product
 
-- Status: open
+- Status: mended
 - Promises: P29, P50
-- Tests: size/recall_of_one_serial_reads_every_shipment.py
-- Kind: overload
-- Symptom: The recall of one serial number reads all shipments of its product.
+- Tests: TraceEdgesTest, size/recall_of_one_serial_reads_every_shipment.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test at the system's limits found it at 55954b78. The cause and t
 - **Cause:** `Recalls.query(part, lot)` has `shipped(part, L, Customer), upper(trim(L)) = key`, which is a scan.
 - **Fix:** Keep shipments' lots in `lot_spelling`, and look them up.
 - **How often:** 2 of 2.
+
+## How it was mended
+
+The store now indexes a lot's folded key itself (`Spellings`), in the write that saves the fact, and makes that index anew at a start if another release has written since. No answer reads the spellings in `lot_spelling`. `form__shipped` looks a shipment up by that key. See [the design](../what-a-recall-reads.md), which also has the cost.

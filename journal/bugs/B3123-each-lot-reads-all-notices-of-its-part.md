@@ -1,10 +1,8 @@
 # B3123: in `recalls`, each lot reads all the notices of its part
 
-- Status: open
+- Status: mended
 - Promises: P29, P50
-- Tests: size/each_lot_reads_all_notices_of_its_part.py
-- Kind: overload
-- Symptom: In `recalls`, each lot reads all the notices of its part.
+- Tests: TraceEdgesTest, size/each_lot_reads_all_notices_of_its_part.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test at the system's limits found it at 55954b78. The cause and t
 - **Cause:** In `TraceRules`, `form__notice` calls `form__current(P, M, …)` with only the part, and tests the lot afterwards. The index is `notice(part, maker)`, and the stored lot is not in capitals.
 - **Fix:** Look a lot's notices up by its key, and by `*`, with `lot_spelling` as for inputs.
 - **How often:** 3 of 3.
+
+## How it was mended
+
+The store now indexes a lot's folded key itself (`Spellings`), in the write that saves the fact, and makes that index anew at a start if another release has written since. No answer reads the spellings in `lot_spelling`. A lot looks up its own notices, and those for `*`. See [the design](../what-a-recall-reads.md), which also has the cost.

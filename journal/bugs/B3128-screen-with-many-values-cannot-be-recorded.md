@@ -1,10 +1,8 @@
 # B3128: a screen with many distinct values can't be recorded
 
-- Status: open
+- Status: mended
 - Promises: P250, P97
 - Tests: size/screen_with_many_values_cannot_be_recorded.py
-- Kind: operations
-- Symptom: A screen with many distinct values can't be recorded.
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test at the system's limits found it at 55954b78. The cause and t
 - **Cause:** `RecordSignature.Signer.sign` puts all `values` into the signature. From 15 MB of them, that one string is over Jackson's default of 20 million characters, which `client.Json` does not raise. That cause is from reading the code.
 - **Fix:** Sign a digest of the values, and keep them in the record. Bound what a verdict lists.
 - **How often:** 3 of 3.
+
+## How it was mended
+
+The client, the record's reader and the monitor now take a JSON string of any length, so the signature is as it was, and 0.4.0's records verify as before. A digest would have changed the record's format for no other gain.

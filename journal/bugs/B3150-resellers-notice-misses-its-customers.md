@@ -1,10 +1,8 @@
 # B3150: a reseller's notice does not reach its customers
 
-- Status: open
+- Status: mended
 - Promises: P245, P352
-- Tests: lots/resellers_notice_misses_its_customers.py
-- Kind: false-pass
-- Symptom: A reseller's notice does not reach its customers.
+- Tests: WorldTracesTest, lots/resellers_notice_misses_its_customers.py
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of files, lots, notices and declarations found it at 55954b7
 - **Steps:** rivet-co buys PIN from a non-member, lists it in `raw`, and also sells it to acme. It recalls lot H-77, with the non-member as `maker`, as its bill has it. Its own recall shows the shipment to acme. acme's passes, though S-1 holds H-77.
 - **Cause:** The notice is sent, but `Recalls.forEachMatch` tries only the edge's supplier and the node's member as its maker.
 - **Fix:** On an edge to a member's part, match every notice that the member gives for that number.
+
+## How it was mended
+
+A record now names the non-members from which its part is bought, and on an edge to the member a notice counts under any of them. See [the design](../what-a-recall-reads.md), which also has the cost.

@@ -1,10 +1,8 @@
 # B3320: lots show a bill that its maker's rules hold back
 
-- Status: open
+- Status: mended
 - Promises: P356, P151, P78
-- Tests: access/inputs_show_a_bill_that_its_maker_holds_back.py
-- Kind: security
-- Symptom: Lots show a bill that its maker's rules hold back.
+- Tests: TraceEdgesTest, access/inputs_show_a_bill_that_its_maker_holds_back.py
 
 ## How it showed
 
@@ -15,3 +13,7 @@ An independent test of rights and secrets found it at 55954b78. The cause and th
 - **Cause:** `TraceRules.narrowestExport` takes only the exports of `source`, `component` and `evidence`, and not their rules. `form__content` reads `lot_input` itself, through `form__ever_input` and `form__recorded`, and takes the hidden lines for inputs that are not on the bill.
   `form__notice`, `form__declaration` and `form__basis` also read their tables directly. `form__unit` does it right: it joins `component`.
 - **Fix:** give a part's inputs, notices and declarations only where the peer's own rules show its bill: every row of `bom` for that part is in `component`, and `evidence` has a row for it. Otherwise give the basis `unknown`, so that the form has a finding.
+
+## How it was mended
+
+If a peer has its own rules for `component` or `evidence`, and they hide any of a part's bill, `form__is_held_back` keeps back its inputs, lost lines, notices and declarations, and its basis is `unknown`. See [the design](../what-a-recall-reads.md), which also has the cost.

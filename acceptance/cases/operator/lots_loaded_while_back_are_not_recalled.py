@@ -1,18 +1,21 @@
-"""B3030: lots that are loaded while the primary is back on 0.3.0 are missed by every later recall.
+"""B3030: lots that are loaded while the primary is back on the last release are missed by every later recall.
+
+Release 0.4.0 keeps no entries in the store's index of spellings, so this one must make them when it opens.
 
 A supplier upgrades as the changelog says, takes its primary back for one night, and upgrades it again.
 That night's file adds a reworked input to a lot, whose number it spells in small letters. The input has a notice.
 With --control the primary is restarted, but stays on this release.
 """
 
-from _ops import TRIGGER, Site, last_release, main, need
+from _ops import TRIGGER, Site, main, need
+from releases import RELEASE_0_4_0, launcher_of
 from world import NEW
 
 INPUTS = "part,lot,input,maker,input_lot\n"
 
 
 def case():
-    with Site(peers=("acme", "forge"), launcher=last_release()) as w:
+    with Site(peers=("acme", "forge"), launcher=launcher_of(RELEASE_0_4_0)) as w:
         w.up()
         w.load(
             "forge", part="id\nPIN\nBAR\n", raw="part\nBAR\n", bom="assembly,part,supplier,quantity\nPIN,BAR,forge,1\n"
@@ -31,7 +34,7 @@ def case():
         w.load("forge", lot_input=INPUTS + "PIN,L-7A,BAR,forge,H-1\n")
 
         primary = w.peers["forge"]["primary"]
-        w.restart(primary, last_release() if TRIGGER else NEW)
+        w.restart(primary, launcher_of(RELEASE_0_4_0) if TRIGGER else NEW)
         night = INPUTS + "PIN,L-7A,BAR,forge,H-1\nPIN,L-7a,BAR,forge,H-2\nPIN,l-8b,BAR,forge,H-2\n"
         w.at("forge", "sync", *w.files(lot_input=night))
         w.restart(primary, NEW)
