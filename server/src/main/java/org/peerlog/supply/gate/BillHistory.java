@@ -7,12 +7,11 @@ import static org.peerlog.supply.rules.TraceRules.END_OF_TAG;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.language.ast.Index;
+import org.peerlog.datalog.store.Page;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.datalog.value.Folding;
@@ -164,10 +163,14 @@ final class BillHistory implements GateCheck {
               var _ = changed.add(0, Row.of(use.row()[0]));
             }
           });
-      following(write.staged.before(), KEPT, part, WAS_IN)
-          .forEach(
+      var _ =
+          find(
+              write.staged.before(),
+              KEPT,
+              new Value[] {part, WAS_IN},
               assembly -> {
                 var _ = changed.add(0, Row.of(assembly));
+                return false;
               });
     }
     return changed.size() > 0;
@@ -191,19 +194,22 @@ final class BillHistory implements GateCheck {
 
   /** What follows the key in some row. */
   private static @Nullable Value first(Snapshot peer, String table, Value... key) {
-    return following(peer, table, key).findFirst().orElse(null);
+    return find(peer, table, key, _ -> true);
   }
 
-  private static Stream<Value> following(Snapshot peer, String table, Value... key) {
+  private static @Nullable Value find(
+      Snapshot peer, String table, Value[] key, Predicate<Value> test) {
     Index index = requireNonNull(FactRows.declaration(peer.program(), table)).indexes().getFirst();
-    int width = index.columns().size();
-    return Stream.iterate(
-            peer.read(index, key),
-            Objects::nonNull,
-            page -> page.rest() == null ? null : page.rest().get())
-        .flatMap(
-            page ->
-                IntStream.range(0, page.rows())
-                    .mapToObj(row -> page.cells()[row * width + key.length]));
+    for (Page page = peer.read(index, key); ; page = page.rest().get()) {
+      for (int row = 0; row < page.rows(); row++) {
+        Value following = page.cells()[row * index.columns().size() + key.length];
+        if (test.test(following)) {
+          return following;
+        }
+      }
+      if (page.rest() == null) {
+        return null;
+      }
+    }
   }
 }
