@@ -61,8 +61,8 @@ class FailedCallsTest {
         asker.append("start(%d, %d, %c).".formatted(key, start.number, start.peer));
       }
       rules.addAll(List.of("", asker.toString()));
-      for (char peer : HOLDERS.toCharArray()) {
-        rules.add(holder(peer, random));
+      for (int i = 0; i < HOLDERS.length(); i++) {
+        rules.add(holder(HOLDERS.charAt(i), random));
       }
       rules.add("secret(0, 0).");
     }

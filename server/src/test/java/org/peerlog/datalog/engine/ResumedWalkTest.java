@@ -36,7 +36,8 @@ class ResumedWalkTest {
       Map<Part, List<Part>> bills = new HashMap<>();
       Map<Character, String> readers = new HashMap<>();
       List<String> rules = new ArrayList<>();
-      for (char maker : MAKERS.toCharArray()) {
+      for (int i = 0; i < MAKERS.length(); i++) {
+        char maker = MAKERS.charAt(i);
         boolean isOpen = maker == 'a' || random.nextBoolean();
         readers.put(maker, isOpen || random.nextInt(3) > 0 ? MAKERS : "abc" + maker);
         String list =

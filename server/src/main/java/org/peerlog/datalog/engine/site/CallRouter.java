@@ -92,7 +92,7 @@ final class CallRouter implements Router {
     this.peers = peers;
     lastCallee = query.origin().id();
     tables = tablesOf.apply(this);
-    failures = new FailedCalls(this);
+    failures = new FailedCalls(parts, other -> wireVersions.applyAsInt(other));
     inboxes = new Inboxes(parts.siteId(), tables.agenda());
     local = new BatchReceiver(this, node);
     subqueries = new Subqueries(tables, query, peers, failures, route.originNode());
@@ -241,7 +241,9 @@ final class CallRouter implements Router {
 
   @Override
   public void failed(ReturnAddress address, long tag) {
-    failures.tell(address, tag);
+    if (failures.mustTell(address, lastCallee)) {
+      batchFor(address.node(), address.peer(), address.level()).failed(address.inbox(), tag);
+    }
   }
 
   private @Nullable Peer calleeOf(Arguments arguments) {

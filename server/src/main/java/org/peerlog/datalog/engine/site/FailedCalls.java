@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.site;
 
+import java.util.function.IntUnaryOperator;
 import org.peerlog.datalog.directory.NodeAddress;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Missing;
@@ -16,35 +17,42 @@ import org.peerlog.datalog.engine.wire.ReturnAddress;
  * up every wait above that.
  */
 final class FailedCalls {
-  private final CallRouter router;
   private final SiteParts parts;
+
+  /** By node. */
+  private final IntUnaryOperator wireVersions;
 
   /** False until the origin is known to expect that. It never becomes false again. */
   private boolean tellsCallers;
 
   private boolean hasHeardOfAny;
 
-  FailedCalls(CallRouter router) {
-    this.router = router;
-    parts = router.parts;
+  FailedCalls(SiteParts parts, IntUnaryOperator wireVersions) {
+    this.parts = parts;
+    this.wireVersions = wireVersions;
   }
 
-  /** The level at which to report a failure that {@link #tell} is then called for. */
+  /** The level at which to report a failure that {@link #mustTell} is then called for. */
   int reportedLevel(int level) {
     tellsCallers |= level > 0 && understands(parts.route().originNode());
     return tellsCallers ? 0 : level;
   }
 
-  /** The answers with this tag may be short. */
-  void tell(ReturnAddress address, long tag) {
+  /**
+   * Some answers for that address may be short. Returns whether it is to be told so; if not, they
+   * have been dealt with.
+   *
+   * @param peer one of this node's
+   */
+  boolean mustTell(ReturnAddress address, int peer) {
     if (address.level() == 0 || !tellsCallers) {
-      return;
+      return false;
     }
-    if (understands(address.node())) {
-      router.batchFor(address.node(), address.peer(), address.level()).failed(address.inbox(), tag);
-    } else {
-      parts.outbox().fail(address.level(), heldUp(router.lastCallee, parts.node()));
+    if (!understands(address.node())) {
+      parts.outbox().fail(address.level(), heldUp(peer, parts.node()));
+      return false;
     }
+    return true;
   }
 
   /**
@@ -60,7 +68,7 @@ final class FailedCalls {
   }
 
   private boolean understands(int node) {
-    return node == parts.node() || router.wireVersions.applyAsInt(node) >= Batch.FIRST_WITH_FAILED;
+    return node == parts.node() || wireVersions.applyAsInt(node) >= Batch.FIRST_WITH_FAILED;
   }
 
   private Missing heldUp(int peer, int sender) {
