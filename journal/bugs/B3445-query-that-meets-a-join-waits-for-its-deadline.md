@@ -1,11 +1,8 @@
 # B3445: a query that meets a member as it joins waits for its whole deadline, and calls it unreachable
 
-- Status: open
+- Status: mended
 - Promises: P32, P33, P93
 - Tests: membership/query_that_meets_a_join_waits_for_its_deadline.py
-- Kind: operations
-- Symptom: If a query reaches a new member through a node that has the new directory, a moment before the asked node has it, the query can wait until its deadline. It then names the member as `unreachable`, though both its copies have served for nearly all that time. The answer is rightly incomplete.
-- Workaround: Ask again.
 
 ## How it showed
 
@@ -17,6 +14,6 @@ It showed in 2 of 2 runs. The control, whose queries begin once the asked node h
 
 This is from reading the code, and was not traced. A node with the new directory reports the newcomer as unreachable, since its copies do not serve yet, and `QueryCoordinator.settle` goes to `AwaitingPeer`. Only a reply to a poll ends that state, and `PeerWatch.pollAbsent` polls only `Debts.absentPeers`, which are peers' numbers. `Attempt.fail` adds one only if the asked node's directory has the reported name at that moment. So nobody is polled, and the directory's arrival starts no attempt.
 
-## A possible fix
+## Fix
 
-Start another attempt when the directory changes while a query is in `AwaitingPeer`, or treat an unreachable name that is not listed as `awaitDirectory` treats an unknown number. That would also end at once a query which waits for a peer that has just been removed: two such queries were seen to take their whole 20 s before they said `unknown_peer`.
+A query that awaits a peer makes another attempt once the directory has changed. That also ends at once a query that waits for a peer which has been removed.

@@ -7,7 +7,8 @@ package org.peerlog.datalog.engine.origin;
  * Retrying      to Running, when its pause is over. A query begins here, with no pause.
  * Running       to Retrying, after a fault;
  *               to AwaitingPeer, when the attempt has ended but lacked a peer that may come back.
- * AwaitingPeer  to Running, when a copy of such a peer says that it is serving.
+ * AwaitingPeer  to Running, when a copy of such a peer says that it is serving, or the directory
+ *               has changed.
  * AwaitingHolds comes before Running, if {@link ReplicaHolds} says so.
  * All of them   to Done, with a verdict or a cancellation.
  * </pre>

@@ -435,6 +435,10 @@ public final class QueryCoordinator {
         holds.probeAwaited();
         startAttempt();
       }
+      // The peer may have left, or have only now come to be listed, and so can't be polled.
+      case AwaitingPeer(long pollAt)
+          when now >= pollAt && context.directory().serial() != factory.pinnedUnder().serial() ->
+          startAttempt();
       case AwaitingPeer(long pollAt) when now >= pollAt -> {
         waits.pollAbsent(attempts);
         become(new AwaitingPeer(now + POLL_MILLIS));
