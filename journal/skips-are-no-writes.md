@@ -46,5 +46,5 @@ Each node now keeps the time of the last signature after its note. Marking the s
 ## What is left
 
 - A skip that 0.3.0 made has a random name. A note of it demands that very skip, as it did. A copy of 0.3.0 judges every skip so, and as the primary it still has B2000 and B2002.
-- `if_version` is refused for the end of a skip that is in no backup, and that the primary's node does not remember: its folder is old too, or it has noted a later one. Nothing then tells that number from a lost write's.
+- `if_version` is refused for the end of a skip that is in no backup, and that the primary's node does not remember: its folder is old too, or it has noted a later one. Nothing then tells that number from a lost write's, so the code is `version_gone`, and not `conflict`.
 - If the last write of a backup was never confirmed, its number may be a lost write's too, and is refused.

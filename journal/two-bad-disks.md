@@ -32,7 +32,7 @@ At first no note was synced, so a power cut at both nodes took their last half m
 | option | outcome |
 |---|---|
 | Sync the note beside the log, at the same time | Not built. A crash could leave a note of a write that is on one disk. If that disk were then lost, the peer would stop for a write that nobody was promised. |
-| Sync it at both nodes | Not built. The primary hears a confirmation on the links' thread, which must not block. |
+| Sync it at both nodes | Built later, for [B3223](bugs/B3223-a-power-cut-and-a-lost-replicas-folder.md). The primary hears a confirmation on the links' thread, which must not block. |
 | **The replica confirms, syncs its note, and only then says that it shows the write** | Chosen. It is one sync for each batch, and overlaps a round trip. |
 
 `CostIT` counts three syncs for a write, where it counted two, and the same four frames. Syncing such a file alone took 0.07 ms, as the median of 500.
@@ -46,6 +46,5 @@ At first no note was synced, so a power cut at both nodes took their last half m
 ## What can't be detected
 
 - Every node that had the write loses its own folder too, or goes back with it, and [no witness](witnesses.md) has read it. A node whose key is out of the directory is not asked for its note.
-- The primary's note is not synced. A power cut can take its last half minute, which matters if the replica's whole folder is lost too, and the old disk is as young as that.
 - Writes from before a node first served with this release.
 

@@ -42,8 +42,38 @@ The prototype kept one list for each sender. A later deposit without the partner
 Putting the notes inside the reply would save one frame but no socket write, and would tie the walk's format to them. Not built.
 The tick over all nodes was left: it does nothing for a node that is owed nothing.
 
+## Fixed witnesses
+
+A write that nobody had read had no witness ([B3460](bugs/B3460-idle-members-do-not-witness-a-write.md)), and most peers are read once a night.
+
+| option | outcome |
+|---|---|
+| Wait for a witness before acknowledging | Not built. It closes the last second, and lets a third member slow or stop each write. |
+| Tell every node | Not built. 400 frames for a write, and a connection to each. |
+| Witnesses named in the directory | Not built. A format, and an administrator's step whenever one leaves. A starting node asks every node anyway, so the choice need not be stable. |
+| **Each copy tells the first two nodes in reach, of a ranking of its own, twice a second at most** | Chosen. It uses the frames of a read, so a node of 0.4.0 is a witness too. |
+
+Each note is followed by a probe. Without one, a frame to a paused machine is never reported lost, and no other witness would take its place.
+A node that is stopping announces once more, so a write just before a planned stop is not lost in the half second.
+
+An order to forget makes no version, so it is a sealed note of its own ([B3461](bugs/B3461-witnesses-miss-an-order-to-forget.md)), in two new frames of wire version 20.
+Widening the note would have changed the witness's file, which 0.4.0 must still read. Release 0.4.0 takes any other file in `witnessed/` for notes, so orders have their own folder.
+
+### The second volume
+
+The shipped unit and container kept `reached/` on the data's volume, so one snapshot took both back.
+
+| option | outcome |
+|---|---|
+| A second volume for `data/` | Not built. In a container it would be mounted over the data of every existing node. |
+| Move `reached/` | Not built. Release 0.4.0 would find none after going back, and an unnamed volume that is dropped would take the only note. |
+| **The node is its own witness, in the folder `PEERLOG_NOTES`** | Chosen. Nothing moves, a lost or foreign folder does no harm, and 0.4.0 ignores a variable where it would refuse an option. |
+
+Neither the unit nor the image was started: the machine has no systemd and no container engine. A case sets the variable on real nodes.
+
 ## What it costs
 
+- While a peer is written, each copy sends two notes and two probes, twice a second. A quiet peer sends none.
 - One frame for each version that a node reads of a peer, in the socket write of the reply. Reading the same version again costs none. Each new connection has one frame each way.
 - Two small frames for each write, in the socket writes of its confirmation and its showing.
 - One file at the witness, written in place with no sync.
@@ -52,7 +82,7 @@ The tick over all nodes was left: it does nothing for a node that is owed nothin
 
 ## What can't be detected
 
-- A write that no other node has read.
+- A write of the last half second that no other node has read. A witness does not sync its file either.
 - While every witness is off or cut off, the peer serves the past, and [may use numbers again](bugs/B1571-two-snapshots-use-numbers-again.md). It stops when one connects. To wait for them would let one member stop another.
 - A note that was sealed under a key that the node no longer has.
 - A copy that has been down ever since the read has left no note. It stops only once a partner tells it.

@@ -2,9 +2,9 @@
 
 - Status: open
 - Promises: P7, P12, P14, P20, P21, P123
-- Tests: caveats/two_snapshots_use_numbers_again.py, files/idle_members_do_not_witness_a_write.py
+- Tests: caveats/two_snapshots_use_numbers_again.py
 - Kind: answer
-- Symptom: If both of a peer's machines go back to snapshots, and no node in reach has read the later writes, the peer serves without those, and gives their numbers to new writes. We know no fix.
+- Symptom: If both of a peer's machines go back to snapshots, and no witness of the later writes is in reach, the peer serves without those, and gives their numbers to new writes. That takes a consortium of two nodes, every witness away, or writes of the last second. We know no fix.
 - Workaround: Send a verdict's `epochs` back with `as_of`, as `verify` does. After turning both machines back, and before any write, take a backup and restore it. The peer then goes on at unused numbers.
 
 ## How it showed
@@ -35,9 +35,6 @@ That skip was built, in one line of `Losses.skipIfDue`. The case passed, and so 
 
 To skip only where the files look copied, by their times or inodes, would pass the case and miss a real snapshot, which keeps both.
 
-## A later case
+## What has been mended
 
-An independent reading of what the journal, documents and tests admitted wrote it, at 55954b78.
-
-- Steps: x acknowledges a write. Ten seconds later both its machines go back to snapshots. Another member then gets a complete answer without the write. If that member had read it, x stops and says so.
-- Cause: `Witnesses` leaves a note only with a node that reads. The bug's file says "we know no fix", but its case has no third node. Fix: send each note to a few fixed witnesses.
+Where the consortium has a third node, or a machine has a second volume, [witnesses now hear of every write](B3460-idle-members-do-not-witness-a-write.md). This case has two nodes and one volume each, where the argument above holds.

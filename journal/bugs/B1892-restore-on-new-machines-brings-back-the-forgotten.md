@@ -4,7 +4,7 @@
 - Promises: P109
 - Tests: caveats/restore_on_new_machines_brings_back_the_forgotten.py
 - Kind: security
-- Symptom: If both of a peer's machines are rebuilt from backups that are older than a `forget`, the forgotten versions can be read again.
+- Symptom: If both of a peer's machines are rebuilt from backups that are older than a `forget`, and no witness of that order is in reach, the forgotten versions can be read again until one connects.
 - Workaround: After `forget`, take a new backup and delete the older ones. If you do restore one, forget again.
 
 ## How it showed
@@ -15,9 +15,9 @@ Remove a secret, back up the peer and both nodes' folders, and `forget`. Put the
 
 ## Cause
 
-The order is kept only on the peer's own machines. It makes no version, so [no witness](../witnesses.md) misses it either.
+With two nodes and one volume each, the order is kept only on what has gone back.
 
 ## Why it is open
 
 Every byte that the nodes can read, and all that they hear, is as it was before the `forget`, when those versions had to be readable (P21). So no rule at the peer can tell.
-Witnesses could carry the order, but only those that had read the peer since, and the past would be open until one connected. That was not built.
+Wherever there is a third node or a second volume, [witnesses now carry the order](B3461-witnesses-miss-an-order-to-forget.md).

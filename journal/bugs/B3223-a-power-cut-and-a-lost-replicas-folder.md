@@ -1,15 +1,19 @@
 # B3223: a power cut and a lost replica's folder can hide lost writes
 
-- Status: open
+- Status: mended
 - Promises: P1
-- Tests: none
-- Kind: loss
-- Symptom: A power cut and a lost replica's folder can hide lost writes.
+- Tests: LostWritesTest
 
 ## How it showed
 
-An independent reading of what the journal, documents and tests admitted found it at 55954b78. The cause and the suggested fix come from reading the code. It has no case yet.
+An independent reading of what the journal, documents and tests admitted found it at 55954b78.
+After a power cut, the replica's whole folder is lost, and the primary's data disk goes back by under half a minute. The peer serves without acknowledged writes, and says nothing.
 
-- Fault: After a power cut, if the replica's whole folder is lost and the primary's data disk goes back under half a minute, the peer serves without acknowledged writes, and says nothing.
-- Admitted in: limits.md; journal/two-bad-disks.md.
-- Cause, and a fix: The primary's note in `reached/` is not synced. Sync it off the links' thread, once for each batch. Small.
+## Cause
+
+Only the replica synced its note in `reached/`. The primary hears a confirmation on the links' thread, which must not block.
+
+## Fix
+
+A copy with an unsynced note is not steady, so its flush goes to the pool. Each flush syncs the note after its frames have left, which at the primary overlaps the round trip before the acknowledgement.
+A batch of writes takes four syncs where it took three, and one more wake-up. `thePrimarysNoteAloneShowsALossAfterAPowerCut` shows it.

@@ -4,7 +4,7 @@
 - Promises: P12, P14
 - Tests: caveats/cloned_machine_runs_twice.py
 - Kind: answer
-- Symptom: If a whole machine is cloned, or a stopped node's folder is started on two machines, a process that is cut off can answer without writes that the other has confirmed. We know no fix that keeps the other promises.
+- Symptom: If a machine is cloned with its id and its network cards' addresses, or a copied folder's `last-run.txt` is deleted while the original runs, a process that is cut off can answer without writes that the other has confirmed. We know no fix that keeps the other promises.
 - Workaround: Stop the old process first.
 
 ## How it showed
@@ -19,7 +19,7 @@ A node is known by its key alone.
 
 ## Fix
 
-In part. A node's folder says where it last ran (`LastRun`). A copy does not start while the original holds its lock on the same machine. On another machine, a copy that was taken from a running node starts only on its operator's word. Those tests are listed with B165.
+In part. A node's folder says where it last ran (`LastRun`). A copy does not start while the original holds its lock on the same machine. On another machine, a copy starts only on its operator's word. Those tests are listed with B165 and [B3462](B3462-copied-folder-starts-on-a-second-machine.md).
 
 The rest [can't be mended](../../docs/limits.md#a-clone-beside-its-original) within the promises. To the primary and the clone, a cloned machine whose original is cut off is the same as a crash and a restart, after which writes must resume with no operator (P38). To the original it is the same as a dead primary, after which it must go on answering (P37). Read leases would mend it, and would end P37.
 

@@ -74,6 +74,19 @@ public final class SkipEpochs {
         && isEndAfter(epochAt.applyAsLong(newest), version, epoch);
   }
 
+  /**
+   * For a version that is not {@linkplain #isUnwrittenSince unwritten since}: whether a skip, and
+   * not a write on top of it, is what parts it from the newest.
+   */
+  public static boolean isCutOff(long version, long newest, LongUnaryOperator epochAt) {
+    if (version > 0 && version <= newest && isSkipped(epochAt.applyAsLong(version))) {
+      return true;
+    }
+    boolean isWrittenOn =
+        version >= 0 && version < newest && isWrite(epochAt.applyAsLong(version + 1));
+    return !isWrittenOn && newest > 0 && isEnd(epochAt.applyAsLong(newest));
+  }
+
   /** Whether a log has every write before the end of a skip, which may be another log's. */
   public static boolean hasWritesBefore(long endVersion, long endEpoch, Contents log) {
     long version = Math.min(endVersion, log.lastVersion());

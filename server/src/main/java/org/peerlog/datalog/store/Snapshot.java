@@ -29,6 +29,11 @@ public interface Snapshot {
     return earlier == version();
   }
 
+  /** See {@link SkipEpochs#isCutOff}. */
+  default boolean isCutOffFrom(long other) {
+    return false;
+  }
+
   /**
    * The last write of facts up to this version, which passes over installs of rules and skipped
    * numbers. If there has been none, it is the first install.

@@ -49,6 +49,11 @@ public interface Links {
     return Release.CURRENT.wire().newest();
   }
 
+  /** Whether there is a connection now. To ask does not dial. */
+  default boolean isConnected(int node) {
+    return true;
+  }
+
   default Releases releases() {
     return Releases.UNKNOWN;
   }

@@ -319,6 +319,10 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     readListener.noteRead(peer, version, originNode);
   }
 
+  Collection<HostedCopy> hosted() {
+    return byName.values();
+  }
+
   @Nullable HostedCopy hosted(Text peer) {
     return byName.get(peer);
   }

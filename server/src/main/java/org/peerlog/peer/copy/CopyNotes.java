@@ -6,6 +6,7 @@ import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.wire.WitnessFrame;
 import org.peerlog.datalog.engine.wire.WitnessFrame.Note;
+import org.peerlog.datalog.store.Forgotten;
 import org.peerlog.datalog.store.Pin;
 import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Snapshot;
@@ -27,6 +28,7 @@ final class CopyNotes {
   private @Nullable SecretKey secret;
   private @Nullable PositionMac mac;
   private @Nullable Note last;
+  private volatile Forgotten order = Forgotten.NOTHING;
 
   CopyNotes(HostedCopy copy, CopyResources node) {
     this.copy = copy;
@@ -44,18 +46,37 @@ final class CopyNotes {
         : null;
   }
 
-  private synchronized Note seal(long version, long epoch, long placedAtMillis) {
+  /** The last that this node has noted. */
+  Forgotten order() {
+    return order;
+  }
+
+  void setOrder(Forgotten noted) {
+    order = noted;
+  }
+
+  synchronized Note seal(Forgotten noted) {
+    long code = mac().ofOrder(noted.before(), noted.mac());
+    return new Note(copy.peer().name(), noted.before(), noted.mac(), 0, code);
+  }
+
+  private PositionMac mac() {
     SecretKey now = node.secret().get();
     if (mac == null || !now.equals(secret)) {
       secret = now;
       mac = new PositionMac(now, copy.peer().name());
       last = null;
     }
+    return mac;
+  }
+
+  private synchronized Note seal(long version, long epoch, long placedAtMillis) {
+    PositionMac present = mac();
     if (last == null
         || last.version() != version
         || last.epoch() != epoch
         || last.placedAtMillis() != placedAtMillis) {
-      long code = mac.ofNote(version, epoch, placedAtMillis);
+      long code = present.ofNote(version, epoch, placedAtMillis);
       last = new Note(copy.peer().name(), version, epoch, placedAtMillis, code);
     }
     return last;

@@ -89,6 +89,7 @@ final class NodeReplicatorHost implements ReplicatorHost {
   @Override
   public void noteReached(Reached next) {
     reached.write(next);
+    copy.notes().setOrder(next.forgotten());
   }
 
   @Override
@@ -98,7 +99,9 @@ final class NodeReplicatorHost implements ReplicatorHost {
 
   @Override
   public Reached reached() {
-    return reached.read();
+    Reached noted = reached.read();
+    copy.notes().setOrder(noted.forgotten());
+    return noted;
   }
 
   @Override

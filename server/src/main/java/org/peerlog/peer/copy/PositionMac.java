@@ -35,6 +35,11 @@ final class PositionMac {
     return ByteBuffer.wrap(mac.doFinal(peer)).getLong();
   }
 
+  /** For an order to forget. No placement's time is negative, so this is no note's code. */
+  long ofOrder(long before, long code) {
+    return ofNote(before, code, -1);
+  }
+
   long of(long version, long epoch) {
     mac.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(version).putLong(epoch).array());
     return ByteBuffer.wrap(mac.doFinal(peer)).getLong();

@@ -8,7 +8,10 @@ import org.peerlog.peer.replication.Reached;
 /** What {@link Witnesses} have handed back, until the copies have seen it. Any thread may call. */
 final class ReturnedNotes {
   /** A witness may have several notes of one copy: its own, and those that partners carried. */
-  record Source(int witness, int place) {}
+  record Source(int witness, int place) {
+    /** The place of an order to forget. Those of notes begin at 1. */
+    static final int ORDER = 0;
+  }
 
   /** See {@link org.peerlog.peer.replication.ReplicatorHost#awaitsWitnesses}. */
   volatile boolean areAwaited;

@@ -3,6 +3,7 @@ package org.peerlog.peer.copy;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,17 +19,22 @@ import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.WitnessFrame;
 import org.peerlog.datalog.engine.wire.WitnessFrame.Note;
 import org.peerlog.datalog.release.Release;
+import org.peerlog.datalog.store.Forgotten;
 import org.peerlog.datalog.transport.Links;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.peer.process.Failures;
 import org.peerlog.peer.replication.Position;
 import org.peerlog.peer.replication.Reached;
+import org.peerlog.peer.replication.Status;
 
 /**
- * Lets a node find out that its whole machine has gone back in time. When a query reads a peer,
- * each copy's node leaves a sealed note of what it has {@link Reached} with the query's origin.
- * That <em>witness</em> hands the note back whenever the two connect. The copy that is read carries
- * its partners' {@link CopyNotes} too, in one frame that leaves with its reply.
+ * Lets a node find out that its whole machine has gone back in time. Each copy leaves a sealed note
+ * of what it has {@link Reached} with its {@link FixedWitnesses} within a second of each write or
+ * order to forget, and with a query's origin when that reads it. Such a <em>witness</em> hands the
+ * note back whenever the two connect. A copy carries its partners' {@link CopyNotes} too, in the
+ * same frame.
+ *
+ * <p>A node that has a second volume is also its own witness there.
  *
  * <p>Invariant: a node believes only its own seal. So a witness can show a loss but can't invent
  * one, and by its silence it can delay a start by {@link #PATIENCE_MILLIS} at most.
@@ -47,6 +53,9 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   private static final int ANY_CALLER = -1;
   private static final long TICK_MILLIS = 100;
 
+  /** Writes that come quicker than this share a note. */
+  private static final long ANNOUNCE_MILLIS = 500;
+
   /** Another node. Its flags are of the present connection. */
   private static final class Witness {
     /** By peer. It is read without the lock. */
@@ -55,8 +64,14 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     /** By peer, the version that the copy must have before it leaves its note. */
     final Map<Text, Long> owedNotes = new HashMap<>();
 
+    /** By peer, the last that this node's copy has left there. */
+    final Map<Text, Note> notesLeft = new HashMap<>();
+
+    final Map<Text, Forgotten> ordersLeft = new HashMap<>();
+
     boolean isHeard;
     boolean isTold;
+    boolean hasReturnedOrders;
 
     long lastRead(Text peer) {
       return versionsRead.getOrDefault(peer, 0L);
@@ -70,7 +85,9 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   private final Links.Listener next;
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("witnesses").daemon().factory());
-  private final HeldNotes held;
+  private final WitnessFolders held;
+  private final FixedWitnesses fixed;
+  private @Nullable WitnessFolders onOtherVolume;
   private final Map<Integer, Witness> byNode = new ConcurrentHashMap<>();
   private final Set<Integer> awaited = new HashSet<>();
 
@@ -85,11 +102,19 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     this.directory = directory;
     this.links = links;
     this.next = next;
-    held = new HeldNotes(self.folder().resolve("witnessed"), thread);
+    held = WitnessFolders.in(self.folder(), thread);
+    fixed = new FixedWitnesses(self.node());
     if (Copies.hasRecords(self.folder())) {
       awaited.addAll(otherNodes());
       copies.setAwaitingWitnesses(true);
     }
+  }
+
+  /** Before the {@link #start}. That folder is not to go back in time with the node's own. */
+  public synchronized void alsoKeepOwnNotesIn(Path folder) {
+    onOtherVolume = WitnessFolders.in(folder, thread);
+    takeBackOrders(self.node(), onOtherVolume.orders().of(self.node(), _ -> false));
+    takeBack(self.node(), onOtherVolume.notes().of(self.node(), _ -> false));
   }
 
   /** Once the links have started, and before the copies do. */
@@ -107,6 +132,13 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     var _ = thread.schedule(Failures.guarded(giveUp), PATIENCE_MILLIS, MILLISECONDS);
   }
 
+  /** After the {@link #start}. */
+  public void announceRegularly() {
+    var _ =
+        thread.scheduleWithFixedDelay(
+            Failures.guarded(this::announce), ANNOUNCE_MILLIS, ANNOUNCE_MILLIS, MILLISECONDS);
+  }
+
   private List<Integer> otherNodes() {
     return directory.get().nodes().stream()
         .map(NodeAddress::id)
@@ -117,7 +149,8 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
   /** The links give no news of a first connection, nor the copies of beginning to serve. */
   private void tick() {
     for (NodeAddress node : directory.get().nodes()) {
-      if (links.wireVersion(node.id()) >= WitnessFrame.FIRST_WIRE_VERSION) {
+      if (links.isConnected(node.id())
+          && links.wireVersion(node.id()) >= WitnessFrame.FIRST_WIRE_VERSION) {
         returnNotes(node.id());
         if (deposit(node.id(), witness(node.id()))) {
           links.flush();
@@ -129,9 +162,58 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     }
   }
 
+  /**
+   * Leaves each copy's news with its fixed witnesses, and waits for no reply. A node that is
+   * stopping calls it once more, before its links close.
+   */
+  public void announce() {
+    for (HostedCopy copy : copies.hosted()) {
+      if (copy.status() instanceof Status status && status.serving() && status.safeVersion() > 0) {
+        announce(copy, status);
+      }
+    }
+    links.flush();
+  }
+
+  private synchronized void announce(HostedCopy copy, Status status) {
+    if (onOtherVolume != null) {
+      announce(copy, status, self.node());
+    }
+    fixed.of(copy.peer(), directory.get()).forEach(node -> announce(copy, status, node));
+  }
+
+  private void announce(HostedCopy copy, Status status, int node) {
+    Text peer = copy.peer().name();
+    Witness witness = witness(node);
+    Forgotten order = copy.notes().order();
+    boolean lacksNote =
+        !(witness.notesLeft.get(peer) instanceof Note left
+            && left.version() == status.safeVersion()
+            && left.placedAtMillis() == status.filledUnderMillis());
+    boolean lacksOrder =
+        order.before() > 0
+            && !order.equals(witness.ordersLeft.get(peer))
+            && wireVersion(node) >= WitnessFrame.FIRST_WITH_ORDERS;
+    if (lacksNote || lacksOrder) {
+      links.probe(node); // It dials, or shows a silent witness, which another then replaces.
+    }
+    if (lacksNote && (!witness.isHeard || deposit(node, peer, 0) == null)) {
+      witness.owedNotes.putIfAbsent(peer, 0L);
+    }
+    if (lacksOrder
+        && witness.isHeard
+        && send(node, new WitnessFrame.DepositOrder(copy.notes().seal(order)))) {
+      witness.ordersLeft.put(peer, order);
+    }
+  }
+
   private synchronized void returnNotes(int node) {
     Witness witness = witness(node);
-    if (!witness.isTold) {
+    if (!witness.isTold && node != self.node()) {
+      List<Note> orders = held.orders().of(node, _ -> false);
+      if (!orders.isEmpty() && wireVersion(node) >= WitnessFrame.FIRST_WITH_ORDERS) {
+        var _ = send(node, new WitnessFrame.ReturnOrders(orders));
+      }
       witness.isTold = send(node, new WitnessFrame.Return(notesFor(node)));
       links.flush();
     }
@@ -139,7 +221,7 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
 
   /** Its own, and its partners', which show it the reads that it has missed. */
   private List<Note> notesFor(int node) {
-    return held.of(node, peer -> holds(node, peer));
+    return held.notes().of(node, peer -> holds(node, peer));
   }
 
   private synchronized void stopAwaiting(int node) {
@@ -196,20 +278,41 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
       return null;
     }
     Map<Integer, Note> notes = new HashMap<>(Map.of(self.node(), own));
-    if (links.wireVersion(node) < WitnessFrame.FIRST_WITH_CARRIED_NOTES) {
-      return send(node, new WitnessFrame.Deposit(own)) ? notes : null;
-    }
+    boolean takesCarried = wireVersion(node) >= WitnessFrame.FIRST_WITH_CARRIED_NOTES;
     for (int other : copy.peer().othersThan(self.node())) {
-      if (copy.notes().of(other) instanceof Note carried) {
+      if (takesCarried && copy.notes().of(other) instanceof Note carried) {
         notes.put(other, carried);
       }
     }
-    return send(node, new WitnessFrame.DepositAll(notes)) ? notes : null;
+    if (!send(
+        node, takesCarried ? new WitnessFrame.DepositAll(notes) : new WitnessFrame.Deposit(own))) {
+      return null;
+    }
+    witness(node).notesLeft.put(peer, own);
+    return notes;
   }
 
   private Note seal(Text peer, long version, long epoch, long placedAtMillis) {
     long mac = new PositionMac(self.secret().get(), peer).ofNote(version, epoch, placedAtMillis);
     return new Note(peer, version, epoch, placedAtMillis, mac);
+  }
+
+  private synchronized void takeBackOrders(int node, List<Note> orders) {
+    Witness witness = witness(node);
+    if (witness.hasReturnedOrders) {
+      return;
+    }
+    witness.hasReturnedOrders = true;
+    for (Note order : orders) {
+      if (holds(self.node(), order.peer())
+          && order.mac()
+              == new PositionMac(self.secret().get(), order.peer())
+                  .ofOrder(order.version(), order.epoch())) {
+        var source = new ReturnedNotes.Source(node, ReturnedNotes.Source.ORDER);
+        copies.recall(
+            order.peer(), source, Reached.of(new Forgotten(order.version(), order.epoch())));
+      }
+    }
   }
 
   private synchronized void takeBack(int node, List<Note> notes) {
@@ -249,11 +352,35 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
 
   /** It leaves with the next flush. */
   private boolean send(int node, WitnessFrame frame) {
-    if (links.wireVersion(node) < WitnessFrame.FIRST_WIRE_VERSION) {
+    if (wireVersion(node) < WitnessFrame.FIRST_WIRE_VERSION) {
       return false;
     }
-    links.send(node, frame.encode());
+    if (node != self.node()) {
+      links.send(node, frame.encode());
+    } else if (onOtherVolume != null) {
+      keep(node, frame, onOtherVolume);
+    }
     return true;
+  }
+
+  private int wireVersion(int node) {
+    return node == self.node() ? Release.CURRENT.wire().newest() : links.wireVersion(node);
+  }
+
+  private void keep(int sender, WitnessFrame deposit, WitnessFolders folders) {
+    if (deposit instanceof WitnessFrame.Deposit(Note note)) {
+      keep(sender, sender, note, folders.notes());
+    } else if (deposit instanceof WitnessFrame.DepositAll(Map<Integer, Note> bySealer)) {
+      bySealer.forEach((sealer, note) -> keep(sender, sealer, note, folders.notes()));
+    } else if (deposit instanceof WitnessFrame.DepositOrder(Note order)) {
+      keep(sender, sender, order, folders.orders());
+    }
+  }
+
+  private void keep(int sender, int sealer, Note note, HeldNotes file) {
+    if (holds(sender, note.peer()) && holds(sealer, note.peer())) {
+      file.keep(sender, sealer, note);
+    }
   }
 
   private Witness witness(int node) {
@@ -272,18 +399,7 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
         returnNotes(node);
         takeBack(node, notes);
       }
-      case WitnessFrame.Deposit(Note note) -> {
-        if (holds(node, note.peer())) {
-          held.keep(node, node, note);
-        }
-      }
-      case WitnessFrame.DepositAll(Map<Integer, Note> bySealer) ->
-          bySealer.forEach(
-              (sealer, note) -> {
-                if (holds(node, note.peer()) && holds(sealer, note.peer())) {
-                  held.keep(node, sealer, note);
-                }
-              });
+      case WitnessFrame.ReturnOrders(List<Note> orders) -> takeBackOrders(node, orders);
       case WitnessFrame.ReadBy(Text name, int reader) -> {
         if (holds(node, name)
             && directory.get().node(reader) != null
@@ -293,15 +409,20 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
           links.flush();
         }
       }
+      case WitnessFrame deposit -> keep(node, deposit, held);
     }
   }
 
   @Override
   public void lost(int node) {
+    fixed.setAway(node, true);
     if (byNode.get(node) instanceof Witness witness) {
       synchronized (this) {
         witness.isHeard = false;
         witness.isTold = false;
+        witness.hasReturnedOrders = false;
+        witness.notesLeft.clear();
+        witness.ordersLeft.clear();
         witness.versionsRead.keySet().forEach(peer -> witness.owedNotes.put(peer, 0L));
       }
     }
@@ -311,6 +432,7 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
 
   @Override
   public void restored(int node) {
+    fixed.setAway(node, false);
     returnNotes(node);
     repeatReads(node);
     next.restored(node);
@@ -332,11 +454,13 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
 
   @Override
   public void suspected(int node) {
+    fixed.setAway(node, true);
     next.suspected(node);
   }
 
   @Override
   public void cleared(int node) {
+    fixed.setAway(node, false);
     next.cleared(node);
   }
 
@@ -346,5 +470,8 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     thread.close();
     held.close();
+    if (onOtherVolume != null) {
+      onOtherVolume.close();
+    }
   }
 }

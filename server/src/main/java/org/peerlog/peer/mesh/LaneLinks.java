@@ -95,6 +95,11 @@ final class LaneLinks implements Links, Seals {
   }
 
   @Override
+  public boolean isConnected(int node) {
+    return links.get(node) instanceof Link link && link.isUp();
+  }
+
+  @Override
   public boolean isLagging(int node) {
     return links.get(node) instanceof Link link && link.isLagging();
   }

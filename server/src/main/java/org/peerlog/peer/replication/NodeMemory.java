@@ -103,13 +103,17 @@ final class NodeMemory {
   }
 
   /**
-   * Adopts a note that a witness has handed back, if it is of a write that this node has forgotten.
-   * Returns whether it did.
+   * Adopts a note that a witness has handed back, if it is of a write or an order to forget that
+   * this node has lost. Returns whether it did.
    */
   boolean recall() {
     boolean hasChanged = false;
     for (Iterator<Reached> notes = host.returnedNotes().iterator(); notes.hasNext(); ) {
       Reached note = notes.next();
+      if (note.forgotten().before() > lastOrderToForget().before()) {
+        remember(reached.with(note.forgotten()));
+        hasChanged = true;
+      }
       if (note.place().version() <= reached.spentVersion() || !isLost(note)) {
         notes.remove();
         witnessedVersion = Math.max(witnessedVersion, note.place().version());
@@ -146,6 +150,10 @@ final class NodeMemory {
         sync();
       }
     }
+  }
+
+  boolean isSynced() {
+    return isSynced;
   }
 
   /** Makes the note outlive a power cut. */

@@ -21,8 +21,9 @@ import org.peerlog.peer.replication.ReplicationMessage.Welcome;
  * The copy that calls reconciliations, decides which log is kept, and takes writes.
  *
  * <p>Invariant: an entry is synced here before it is sent, and readable here only once a replica
- * has confirmed it. It is acknowledged once a replica shows it too. Any doubt, such as a lost
- * frame, ends that replica's reconciliation: the next one sorts it out.
+ * has confirmed it. It is acknowledged once a replica shows it too, by when both nodes have synced
+ * their notes of it. Any doubt, such as a lost frame, ends that replica's reconciliation: the next
+ * one sorts it out.
  *
  * <p>Of two replicas, either may have the only other copy of a write. So a primary that is not
  * whole compares its log with both before it opens an epoch, unless one is whole. Then the epoch is

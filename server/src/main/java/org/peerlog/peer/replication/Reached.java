@@ -43,6 +43,11 @@ public record Reached(
     return new Reached(place, place, placedAtMillis);
   }
 
+  /** A note of nothing but an order to forget. */
+  public static Reached of(Forgotten order) {
+    return NOTHING.with(order);
+  }
+
   boolean isUnreadable() {
     return rival.equals(UNREADABLE.rival);
   }

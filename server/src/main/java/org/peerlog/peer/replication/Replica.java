@@ -224,12 +224,6 @@ final class Replica extends Replicator {
     send(current, confirm);
   }
 
-  /** Here it overlaps the confirmation's round trip. */
-  @Override
-  void afterSending() {
-    memory.sync();
-  }
-
   /** A knock may be lost too, and only a probe is sure to show it. */
   @Override
   boolean isWaitingFor(Partner primary) {

@@ -245,14 +245,14 @@ public abstract sealed class Replicator permits Primary, Replica {
     return failure == null && hasUnsyncedNotes() ? UNSAVED_TICKS - unsavedTicks : Integer.MAX_VALUE;
   }
 
-  /** Whether every partner is in step or away, and nothing waits to be logged. */
+  /** Whether every partner is in step or away, and nothing waits to be logged or synced. */
   public final boolean isSteady() {
     for (Partner partner : partners) {
       if (partner.met() instanceof Reconciliation met && !met.isPaired()) {
         return false;
       }
     }
-    return isServing() && stamping.isStamped() && !hasBacklog();
+    return isServing() && stamping.isStamped() && !hasBacklog() && memory.isSynced();
   }
 
   private boolean isWaiting() {
@@ -298,7 +298,8 @@ public abstract sealed class Replicator permits Primary, Replica {
     release(); // What is ready need not wait for the sync.
     guard(this::sync);
     release();
-    guard(this::afterSending);
+    // It overlaps the round trip that the frames above begin, and so comes before any outcome.
+    guard(memory::sync);
     if (!mayBeAmidParts()) {
       guard(store::dropParts); // Now, so that the next write need not wait for it.
     }
@@ -360,9 +361,6 @@ public abstract sealed class Replicator permits Primary, Replica {
   abstract boolean acceptOrderToForget(long before, Receipt receipt);
 
   abstract void sync();
-
-  /** Work for the disk that the frames of a flush need not wait for. */
-  void afterSending() {}
 
   abstract boolean mayBeAmidParts();
 

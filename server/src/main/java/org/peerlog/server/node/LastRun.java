@@ -16,17 +16,18 @@ import org.slf4j.LoggerFactory;
  * Where a node last ran, so that a copy of its folder does not start beside the original. The two
  * would have one key, and each could answer without the writes that the other had confirmed.
  *
- * <p>Its file has a line each for the key, the machine, the data folder and whether it has stopped.
+ * <p>Invariant: a folder starts on another machine only on its operator's word. That its node had
+ * stopped proves nothing, since it may have been started there again after the copy was made.
  *
- * @param machine empty if it has no id
+ * <p>Its file has a line each for the key, the machine's id, the data folder, whether it has
+ * stopped, and the machine's network cards. Release 0.4.0 wrote no last line.
  */
-record LastRun(Path file, String key, String machine, Path data) implements AutoCloseable {
+record LastRun(Path file, String key, MachineIdentity machine, Path data) implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LastRun.class);
   private static final String RUNNING = "running";
 
   static LastRun here(Path nodeFolder, String key, Path data) throws IOException {
-    Path id = Path.of("/etc/machine-id");
-    String machine = Files.isReadable(id) ? Files.readString(id).strip() : "";
+    MachineIdentity machine = MachineIdentity.read(Path.of("/"));
     return new LastRun(nodeFolder.resolve("last-run.txt"), key, machine, data.toRealPath());
   }
 
@@ -40,15 +41,16 @@ record LastRun(Path file, String key, String machine, Path data) implements Auto
         Files.exists(file)
             ? new String(Files.readAllBytes(file), UTF_8).lines().toList()
             : List.of();
-    if (last.size() == 4 && last.get(0).equals(key)) {
-      checkIsOver(last.get(1), last.get(2), last.get(3).equals(RUNNING));
+    if (last.size() >= 4 && last.get(0).equals(key)) {
+      checkIsOver(
+          MachineIdentity.parse(last.get(1), last.size() > 4 ? last.get(4) : ""), last.get(2));
     }
     save(RUNNING);
     return this;
   }
 
-  private void checkIsOver(String lastMachine, String lastData, boolean wasRunning) {
-    if (!lastMachine.equals(machine) && wasRunning) {
+  private void checkIsOver(MachineIdentity lastMachine, String lastData) {
+    if (machine.differsFrom(lastMachine)) {
       throw new ConfigException(
           ("this folder is from another machine, where its node may still be running. Make sure"
                   + " that it stays off there, and then delete %s")
@@ -63,7 +65,9 @@ record LastRun(Path file, String key, String machine, Path data) implements Auto
 
   private void save(String state) {
     try {
-      TextFiles.replace(file, String.join("\n", key, machine, data.toString(), state) + "\n");
+      TextFiles.replace(
+          file,
+          String.join("\n", key, machine.id(), data.toString(), state, machine.cardsLine()) + "\n");
     } catch (ConfigException e) {
       LOG.warn("{}", e.getMessage()); // A full disk must not keep the node from saying so.
     }

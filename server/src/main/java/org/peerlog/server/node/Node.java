@@ -76,6 +76,9 @@ public final class Node implements AutoCloseable {
   /** Below this, a disk's ordinary hiccup would be taken for a hang. */
   private static final Duration LEAST_STUCK = Duration.ofSeconds(1);
 
+  /** Names a folder of this node's alone, on a volume that does not go back with its data. */
+  private static final String NOTES_VARIABLE = "PEERLOG_NOTES";
+
   private final NodeFolder folder;
   private final Budget budget;
   private final PrometheusMeterRegistry metrics =
@@ -208,10 +211,14 @@ public final class Node implements AutoCloseable {
     copies.takeQuickTurnsAmong(mesh);
     Witnesses witnesses =
         own(new Witnesses(identity, copies, folder, mesh.links(Lane.QUERY), workers));
+    if (System.getenv(NOTES_VARIABLE) instanceof String notes && !notes.isEmpty()) {
+      witnesses.alsoKeepOwnNotesIn(Path.of(notes));
+    }
     // The links close before their users, so that others fail over at once, not after a flush.
     parts.remove(mesh);
     parts.push(mesh);
     parts.push(copies::retirePrimaries);
+    parts.push(witnesses::announce);
     var access = new Services.Access(keyrings, providers, disclosures, clock);
     var services =
         new Services(
@@ -263,6 +270,7 @@ public final class Node implements AutoCloseable {
     mesh.start();
     keyrings.start();
     witnesses.start();
+    witnesses.announceRegularly();
     synchronized (folder) {
       copies.follow(agreed);
     }

@@ -363,6 +363,21 @@ class LostWritesTest {
     assertReportsLoss("had reached version 2");
   }
 
+  @Test
+  void thePrimarysNoteAloneShowsALossAfterAPowerCut() {
+    pair.save("kept");
+    pair.primary.syncReached(); // As the system does, within half a minute.
+    Image old = pair.primary.disk();
+    pair.save("lost");
+    pair.primary.cutPower();
+    pair.replica.cutPower();
+    pair.replica.reached = Reached.NOTHING;
+    pair.replica.record = null;
+    pair.restartBoth(old, Image.EMPTY);
+
+    assertReportsLoss("had reached version 2");
+  }
+
   @ParameterizedTest(name = "the owner had signed: {0}")
   @ValueSource(booleans = {true, false})
   void aSignatureStillCountsOnceTheDirectoryHasForgottenIt(boolean isSigned) {

@@ -23,7 +23,8 @@ import org.peerlog.peer.replication.SimulatedStore.Image;
  * <ul>
  *   <li>the peer stops if and only if a note shows a write that is missing and not signed away;
  *   <li>no number is given to two states;
- *   <li>a conditional write is taken only on its own state, and refused only if that has gone.
+ *   <li>a conditional write is taken only on its own state, and refused only if that has gone;
+ *   <li>it gets a plain conflict only if a write has followed that state.
  * </ul>
  */
 final class RestoresSimulation {
@@ -125,6 +126,11 @@ final class RestoresSimulation {
     if (outcome.isCompletedExceptionally()) {
       require(outcome.exceptionNow() instanceof ConflictException, "the write failed");
       require(!isSameState || mayBeForgotten, "refused, though no write has followed");
+      List<String> named = served.getOrDefault(clientsVersion, List.of());
+      require(
+          ((ConflictException) outcome.exceptionNow()).isVersionGone()
+              || (writes.size() > named.size() && hasAll(named)),
+          "the refusal says that a write has followed, and none has");
     } else {
       require(isSameState, "taken on top of another state");
       writes = Pair.writesIn(pair.primary.disk().content());

@@ -265,7 +265,8 @@ final class SimulatedStore implements Store {
     if (prepared == 0
         ? !SkipEpochs.isUnwrittenSince(wanted, newest, this::epochAt)
         : wanted != newest) {
-      throw new ConflictException(wanted, newest);
+      throw new ConflictException(
+          wanted, newest, prepared == 0 && SkipEpochs.isCutOff(wanted, newest, this::epochAt));
     }
     String name =
         switch (write) {

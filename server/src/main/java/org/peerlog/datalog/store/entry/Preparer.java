@@ -70,7 +70,9 @@ public final class Preparer {
     Program program = last == null ? synced.program() : last.program();
     long wanted = write.ifVersion().orElse(version);
     if (last == null ? !SkipEpochs.isUnwrittenSince(wanted, version, epochAt) : wanted != version) {
-      throw new ConflictException(wanted, version);
+      boolean isPending = last != null && wanted >= synced.version();
+      throw new ConflictException(
+          wanted, version, !isPending && SkipEpochs.isCutOff(wanted, synced.version(), epochAt));
     }
     checkBasis(write, program, synced.version(), epochAt);
     Change change =

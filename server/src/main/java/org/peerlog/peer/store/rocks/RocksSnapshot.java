@@ -81,6 +81,15 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
+  public boolean isCutOffFrom(long other) {
+    try {
+      return SkipEpochs.isCutOff(other, version, state.log()::epochAt);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  @Override
   public long lastWrite() {
     try {
       return state.lastLoadBy(version);

@@ -156,7 +156,8 @@ public final class Refusal extends RuntimeException {
               : outOfMemory();
       case DeadlineException e -> tooLarge(e.getMessage());
       case ConflictException e ->
-          new Refusal(409, "conflict", e.getMessage()).with("version", e.newest());
+          new Refusal(409, e.isVersionGone() ? "version_gone" : "conflict", e.getMessage())
+              .with("version", e.newest());
       case UnavailableException _, UnreadableException _, StoreFailedException _ ->
           unavailable(failure.getMessage());
       case NoRoomException e -> unavailable("the write was not saved: " + e.getMessage());

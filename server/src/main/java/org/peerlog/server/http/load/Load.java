@@ -111,7 +111,8 @@ final class Load {
     }
     long acknowledged = await(call.copy().acknowledgedVersion());
     if (acknowledged != ifVersion.getAsLong()) {
-      throw new ConflictException(ifVersion.getAsLong(), acknowledged);
+      long wanted = ifVersion.getAsLong();
+      throw new ConflictException(wanted, acknowledged, call.latest().isCutOffFrom(wanted));
     }
     return call.latest(); // The store checks the version again.
   }
