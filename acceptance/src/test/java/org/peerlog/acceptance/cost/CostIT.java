@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,9 @@ class CostIT {
   private static final List<String> TIERS = LocalCluster.peers(4);
   private static final int WARM_UP_ROUNDS = 2;
   private static final int ROUNDS = 7;
+
+  /** A write's frames include its notes for witnesses, which leave within a second. */
+  private static final Duration WITNESSES_TOLD = Duration.ofSeconds(1);
 
   private interface Operation {
     /** Returns a query's own counts, or null for a write. */
@@ -161,6 +166,9 @@ class CostIT {
     var once = new EnumMap<Measure, Long>(Measure.class);
     once.put(Measure.ALLOCATED_KIB, (nodes.allocatedBytes() - allocated) / 1024);
     once.put(Measure.SYNCS, nodes.syncs() - syncs);
+    if (stats == null) {
+      LockSupport.parkNanos(WITNESSES_TOLD.toNanos());
+    }
     once.put(Measure.FRAMES, nodes.frames() - frames);
     if (stats != null) {
       once.put(Measure.TUPLES, stats.tuplesShipped());

@@ -48,6 +48,10 @@ public final class KnownOwners {
 
   private final Path file;
   private final Map<String, Known> byPeer = new TreeMap<>();
+
+  /** The lines that the file lacks, by peer. */
+  private final Map<String, Known> unsaved = new TreeMap<>();
+
   private boolean isUnsaved;
 
   private KnownOwners(Path file) {
@@ -61,9 +65,15 @@ public final class KnownOwners {
    * @throws TrustException if it places a peer on that node without the owner's consent
    */
   public static KnownOwners check(Path nodeFolder, Register inForce, Register register, int node) {
-    var known = new KnownOwners(nodeFolder.resolve(FILE));
+    return new KnownOwners(nodeFolder.resolve(FILE)).followedBy(inForce, register, node);
+  }
+
+  /** As {@link #check}: it reads the file again, and adds what could not be saved there. */
+  KnownOwners followedBy(Register inForce, Register register, int node) {
+    var known = new KnownOwners(file);
     known.read(
         Stream.of(inForce, register).flatMap(each -> each.placements().values().stream()).toList());
+    unsaved.values().forEach(known::put);
     for (Peer peer : register.peers()) {
       String name = peer.name().toString();
       if (peer.livesOn(node) || known.hasSameOwner(name, register)) {
@@ -81,7 +91,11 @@ public final class KnownOwners {
     } catch (ConfigException _) {
       return false;
     }
-    return known.byPeer.get(placement.peer()) instanceof Known last
+    return known.has(placement);
+  }
+
+  boolean has(Placement placement) {
+    return byPeer.get(placement.peer()) instanceof Known last
         && last.digest.equals(digestOf(placement));
   }
 
@@ -108,6 +122,8 @@ public final class KnownOwners {
   void save() {
     if (isUnsaved) {
       TextFiles.replace(file, byPeer.values().stream().map(Known::line).collect(joining()));
+      isUnsaved = false;
+      unsaved.clear();
     }
   }
 
@@ -157,7 +173,12 @@ public final class KnownOwners {
       throw new TrustException(
           "the directory goes back to a placement of " + peer + " that its owner has replaced");
     }
-    byPeer.put(peer, Known.of(placement));
+    put(Known.of(placement));
+  }
+
+  private void put(Known line) {
+    byPeer.put(line.peer, line);
+    unsaved.put(line.peer, line);
     isUnsaved = true;
   }
 }

@@ -22,6 +22,7 @@ import org.peerlog.peer.trust.Dismissal;
 import org.peerlog.peer.trust.Endpoint;
 import org.peerlog.peer.trust.Keys;
 import org.peerlog.peer.trust.Pem;
+import org.peerlog.peer.trust.Placement;
 import org.peerlog.peer.trust.Register;
 import org.peerlog.peer.trust.SignedDirectory;
 import org.peerlog.peer.trust.TrustException;
@@ -68,6 +69,10 @@ public final class NodeFolder implements Supplier<Directory> {
   private volatile boolean isDismissed;
 
   private volatile long refusedSerial;
+  private volatile KnownOwners owners;
+
+  /** Whether the directory or the owners are only in memory, as on a full disk. */
+  private boolean isUnsaved;
 
   private NodeFolder(Path root) {
     this.root = root;
@@ -86,10 +91,11 @@ public final class NodeFolder implements Supplier<Directory> {
       throw new ConfigException(root.resolve(CERTIFICATE) + ": " + e.getMessage(), e);
     }
     try {
-      holdToOwners(signed);
+      owners = KnownOwners.check(root, signed.register(), signed.register(), address.id());
     } catch (TrustException e) {
       throw new ConfigException(root.resolve(DIRECTORY) + ": " + e.getMessage(), e);
     }
+    saveOrPutOff(owners::save);
     inUse = asKnownHere();
     if (Files.exists(root.resolve(DISMISSAL))) {
       try {
@@ -318,7 +324,7 @@ public final class NodeFolder implements Supplier<Directory> {
     }
     try {
       offered.register().checkFollows(signed.register());
-      holdToOwners(offered);
+      owners = owners.followedBy(signed.register(), offered.register(), id());
     } catch (TrustException | ConfigException e) {
       if (offered.serial() > refusedSerial) {
         refusedSerial = offered.serial();
@@ -326,12 +332,7 @@ public final class NodeFolder implements Supplier<Directory> {
       }
       throw e;
     }
-    try {
-      TextFiles.replace(root.resolve(DIRECTORY), text);
-    } catch (ConfigException e) {
-      // A full disk must not keep a removed member in.
-      LOG.error("Directory {} is in use but not saved: {}", offered.serial(), e.getMessage());
-    }
+    saveOrPutOff(() -> save(offered));
     signed = offered;
     // First, since a new key's certificate may have been waiting for the authority's new key.
     if (!offered.authorities().trusted().equals(credentials.authorities())) {
@@ -427,9 +428,37 @@ public final class NodeFolder implements Supplier<Directory> {
     return Keys.fingerprint(credentials.certificate().getPublicKey());
   }
 
-  /** A node that could not remember an owner would believe the next one, so that is an error. */
-  private void holdToOwners(SignedDirectory directory) {
-    KnownOwners.check(root, signed.register(), directory.register(), address.id()).save();
+  /** See {@link KnownOwners#hasChecked}. It holds too for one that has yet to be saved. */
+  public boolean hasChecked(Placement placement) {
+    return owners.has(placement) || KnownOwners.hasChecked(root, placement);
+  }
+
+  /** The owners first, or a restart could believe another owner of a peer in that directory. */
+  private void save(SignedDirectory directory) {
+    owners.save();
+    TextFiles.replace(root.resolve(DIRECTORY), directory.text());
+  }
+
+  /** A full disk must neither keep a removed member in, nor hold up a peer's move. */
+  private void saveOrPutOff(Runnable save) {
+    try {
+      save.run();
+      isUnsaved = false;
+    } catch (ConfigException e) {
+      if (!isUnsaved) {
+        LOG.error("The directory is in use, and is saved once it can be: {}", e.getMessage());
+      }
+      isUnsaved = true;
+    }
+  }
+
+  private void saveAgain() {
+    owners = owners.followedBy(signed.register(), signed.register(), id());
+    saveOrPutOff(() -> save(signed));
+    if (!isUnsaved) {
+      var _ = KnownMembers.withUnknownOwners(root, signed.register()); // It saves those too.
+      LOG.info("Directory {} has now been saved", signed.serial());
+    }
   }
 
   /** Picks up a directory or certificate that was put in the folder. A bad one is only logged. */
@@ -445,6 +474,9 @@ public final class NodeFolder implements Supplier<Directory> {
     try {
       if (directoryWatch.hasChanged()) {
         refreshDirectory(root.resolve(DIRECTORY));
+      }
+      if (isUnsaved) {
+        saveAgain();
       }
       if (membersWatch.hasChanged() && inUse.peers().stream().anyMatch(inUse::hasUnknownOwner)) {
         inUse = inUse.withUnknownOwners(KnownMembers.withUnknownOwners(root, signed.register()));

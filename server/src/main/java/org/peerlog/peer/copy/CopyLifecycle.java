@@ -74,7 +74,7 @@ final class CopyLifecycle {
   /** Runs a change of the assignment between one replicator and its successor. */
   void reassign(Runnable change) {
     if (replicator != null) {
-      replicator.close("the peer's copies are being moved"); // Said to the old partner.
+      replicator.closeForMove();
     }
     change.run();
     if (replicator != null) {

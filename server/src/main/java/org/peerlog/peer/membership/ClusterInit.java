@@ -109,9 +109,13 @@ public record ClusterInit(
     }
     try {
       List<Endpoint> endpoints = endpoints();
+      List<List<Integer>> nodesOfPeers =
+          IntStream.range(0, peers.size())
+              .mapToObj(peer -> nodesOf(peer).boxed().toList())
+              .toList();
       write(
           IntStream.range(0, hosts.size())
-              .mapToObj(node -> member(node, endpoints.get(node), peersOn(node)))
+              .mapToObj(node -> member(node, endpoints.get(node), peersOn(node, nodesOfPeers)))
               .toList());
     } catch (TrustException e) {
       throw new ConfigException(String.valueOf(e.getMessage()), e);
@@ -128,18 +132,33 @@ public record ClusterInit(
           "twins are pairs of nodes from 0 to %d, such as 0:3,1:2, with no node named twice"
               .formatted(hosts.size() - 1));
     }
+    List<Integer> others = nodesWithNoTwin();
+    if (others.size() == 1 && others.getFirst() < peers.size()) {
+      throw new ConfigException(
+          ("node %d alone is no twin, so the replica of %s would be on a twin, and end that pair."
+                  + " Name one pair fewer, or add a node")
+              .formatted(others.getFirst(), peers.get(others.getFirst())));
+    }
   }
 
   private IntStream nodesOf(int peer) {
     int listedAt = twins.indexOf(peer % hosts.size());
-    return listedAt < 0
-        ? IntStream.range(peer, peer + copies).map(node -> node % hosts.size())
-        : IntStream.of(twins.get(listedAt), twins.get(listedAt ^ 1));
+    if (listedAt >= 0) {
+      return IntStream.of(twins.get(listedAt), twins.get(listedAt ^ 1));
+    }
+    List<Integer> ring = nodesWithNoTwin();
+    int first = ring.indexOf(peer % hosts.size());
+    return IntStream.range(first, first + copies).map(place -> ring.get(place % ring.size()));
   }
 
-  private List<String> peersOn(int node) {
+  /** They hold one another's replicas, since a twin may hold no peer that its twin lacks. */
+  private List<Integer> nodesWithNoTwin() {
+    return IntStream.range(0, hosts.size()).filter(node -> !twins.contains(node)).boxed().toList();
+  }
+
+  private List<String> peersOn(int node, List<List<Integer>> nodesOfPeers) {
     return IntStream.range(0, peers.size())
-        .filter(peer -> nodesOf(peer).anyMatch(each -> each == node))
+        .filter(peer -> nodesOfPeers.get(peer).contains(node))
         .mapToObj(peers::get)
         .toList();
   }

@@ -13,6 +13,9 @@ import org.peerlog.peer.trust.Placement;
 
 /** Works out the {@link History} of an owner's next placement from the last one that it signed. */
 final class Succession {
+  /** As many as two placements have nodes. The rest of the list is the {@link KeyHandover}'s. */
+  private static final int MOST_SIGHTINGS = 6;
+
   private Succession() {}
 
   /**
@@ -27,14 +30,16 @@ final class Succession {
     Placement.Host primary = hosts.getFirst();
     History before = last == null ? History.NONE : last.history();
     boolean primaryChanges = last != null && !last.primary().key().equals(primary.key());
+    List<String> formerPrimaries =
+        last == null || choices.dropsTokens() ? List.of() : formerPrimaries(last, primary, choices);
     return new History(
         primaryChanges ? nowMillis : before.primarySinceMillis(),
-        last == null || choices.dropsTokens() ? List.of() : formerPrimaries(last, primary, choices),
+        formerPrimaries,
         choices.dropsTokens() ? nowMillis : before.tokensDroppedAtMillis(),
         last == null ? List.of() : formerCopies(last, hosts, nowMillis, choices.formerIsOff()),
         choices.survivorIsComplete()
             ? hosts.stream().map(host -> new CompleteCopy(host.key(), nowMillis)).toList()
-            : choices.completeCopies(),
+            : sightings(last, primary, formerPrimaries, choices),
         choices.formerIsOff() ? nowMillis : before.signedOffAtMillis(),
         choices.trustsEarlierPrimaries(),
         choices.goOnFrom(),
@@ -87,8 +92,7 @@ final class Succession {
   private static List<String> formerPrimaries(
       Placement last, Placement.Host primary, OwnerChoices choices) {
     History before = last.history();
-    long since =
-        before.primarySinceMillis() > 0 ? before.primarySinceMillis() : last.signedAtMillis();
+    long since = primarySinceMillis(last);
     var keys = new ArrayList<>(before.formerPrimaries());
     if (choices.completeCopies().stream()
         .filter(copy -> copy.key().equals(last.primary().key()))
@@ -99,6 +103,44 @@ final class Succession {
     keys.add(last.primary().key());
     keys.remove(primary.key());
     return latest(keys);
+  }
+
+  private static long primarySinceMillis(Placement last) {
+    long since = last.history().primarySinceMillis();
+    return since > 0 ? since : last.signedAtMillis();
+  }
+
+  /**
+   * The authority may never see the last placement. So a primary's sighting, by which those before
+   * it were dropped, is repeated for as long as that primary is named and can't be seen again.
+   */
+  private static List<CompleteCopy> sightings(
+      @Nullable Placement last,
+      Placement.Host primary,
+      List<String> formerPrimaries,
+      OwnerChoices choices) {
+    var seen = new ArrayList<>(choices.completeCopies());
+    if (last == null) {
+      return seen;
+    }
+    List<CompleteCopy> earlier = last.history().completeCopies();
+    long latest = earlier.stream().mapToLong(CompleteCopy::placementMillis).max().orElse(0);
+    for (CompleteCopy copy : earlier) {
+      String key = copy.key();
+      boolean wasInItsTerm =
+          key.equals(last.primary().key())
+              ? copy.placementMillis() >= primarySinceMillis(last)
+              : !last.names(key) && copy.placementMillis() == latest;
+      boolean isOwnersWord = copy.placementMillis() == last.signedAtMillis();
+      if (wasInItsTerm
+          && !isOwnersWord
+          && (key.equals(primary.key()) || formerPrimaries.contains(key))
+          && seen.stream().noneMatch(each -> each.key().equals(key))
+          && seen.size() < MOST_SIGHTINGS) {
+        seen.add(copy);
+      }
+    }
+    return seen;
   }
 
   /** The other copy may have missed any number of directories, so they are all repeated. */

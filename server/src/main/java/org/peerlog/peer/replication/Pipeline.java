@@ -28,9 +28,9 @@ import org.peerlog.datalog.store.Write;
 final class Pipeline {
   private static final int LARGE_ENTRY_BYTES = 256 << 10;
 
-  private record Queued(Write write, Receipt receipt) {}
+  record Queued(Write write, Receipt receipt) {}
 
-  private record Decided(
+  record Decided(
       long version,
       int bytes,
       boolean isRules,
@@ -183,6 +183,15 @@ final class Pipeline {
       Decided write = decided.remove();
       unconfirmedBytes -= write.bytes;
       outbox.execute(write::tell);
+    }
+  }
+
+  /** Hands its writes over, unless one is amid its parts, which the end of an epoch undoes. */
+  void suspend(HeldWrites held) {
+    if (large == null && decided.stream().allMatch(write -> write.version <= store.lastVersion())) {
+      decided.forEach(write -> held.add(write, store));
+      decided.clear();
+      queued.removeIf(write -> held.add(write.write, write.receipt));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.ConflictException;
@@ -50,6 +51,7 @@ final class Primary extends Replicator {
   /** The reconciliations that are sent every write. */
   private final List<Reconciliation> following = new ArrayList<>(2);
 
+  private HeldWrites held;
   private long epoch;
 
   /** Whether a replica has opened this epoch, so that writes may be logged. */
@@ -67,6 +69,7 @@ final class Primary extends Replicator {
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, codes, this::isToBeTried);
+    held = new HeldWrites(limits);
     losses = new Losses(this);
     windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
@@ -84,6 +87,7 @@ final class Primary extends Replicator {
   void greeted(Partner partner, long reconciliationId, ReplicationMessage message) {
     if (message instanceof ReplicationMessage.Knock) {
       partner.hasSentOtherFacts = false;
+      stamping.askAgain();
       seek(partner);
     }
   }
@@ -252,6 +256,7 @@ final class Primary extends Replicator {
       acknowledged = version;
       store.noteServed(version);
       pipeline.settle(version);
+      held.resume(version, store, pipeline, this::later);
     }
   }
 
@@ -297,11 +302,46 @@ final class Primary extends Replicator {
       }
       return true;
     }
-    if (!isInEpoch()) {
-      return false;
+    if (!isInEpoch() || !held.isEmpty()) {
+      return held.isAmidMove() && held.add(write, receipt);
     }
     pipeline.add(write, receipt);
     return true;
+  }
+
+  @Override
+  void expectMove(Partner partner) {
+    if (partner.isPaired()) {
+      held.beginMove();
+    }
+  }
+
+  /** It is no use to hold them for replicas that are all new, and have yet to be filled. */
+  @Override
+  void succeed(Replicator last) {
+    if (last instanceof Primary former
+        && former.partners.stream().anyMatch(each -> host.assignment().isOtherCopy(each.node))) {
+      held = former.held;
+    } else {
+      super.succeed(last);
+    }
+  }
+
+  @Override
+  void abandonHeldWrites(String reason, Executor outbox) {
+    held.abandon(reason, outbox);
+  }
+
+  @Override
+  void ticked() {
+    if (held.tick()) {
+      held.abandon(whyNoWrites(), this::later);
+    }
+  }
+
+  @Override
+  boolean isWaiting() {
+    return held.isAmidMove() || super.isWaiting();
   }
 
   /** A write waits for an epoch only if it is the decision to begin afresh. */
@@ -576,6 +616,9 @@ final class Primary extends Replicator {
     } else {
       hasShownInEpoch = false;
       acknowledged = -1;
+      if (held.isAmidMove() && !hasStopped()) {
+        pipeline.suspend(held);
+      }
       pipeline.abandon(reason);
       forgetting.abandon(reason);
     }

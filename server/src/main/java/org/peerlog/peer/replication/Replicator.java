@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.LastWriter;
@@ -35,6 +36,9 @@ public abstract sealed class Replicator permits Primary, Replica {
   static final long NO_RECONCILIATION = 0;
 
   static final String UNREACHABLE = "the other copy is out of reach";
+
+  /** Why a copy leaves its partners when it gets a new placement. Release 0.4.0 says the same. */
+  static final String MOVING = "the peer's copies are being moved";
 
   /** How long the version that this copy has reached may go unsynced, outside its log. */
   static final int UNSAVED_TICKS = 10;
@@ -118,7 +122,8 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /**
-   * Takes over after {@link #close}, when the directory names another partner, role or placement.
+   * Takes over after {@link #closeForMove}, when the directory names another partner, role or
+   * placement.
    */
   public final Replicator successor(CopyRole newRole) {
     Replicator next = create(peer, newRole, store, host, limits);
@@ -136,9 +141,23 @@ public abstract sealed class Replicator permits Primary, Replica {
     next.partners.forEach(partner -> partner.whyApart = UNREACHABLE);
     next.failure = failure;
     next.conflict = conflict;
+    next.succeed(this);
     next.seekPartners();
     return next;
   }
+
+  /** Takes over the last one's held writes, or fails them. */
+  void succeed(Replicator last) {
+    last.abandonHeldWrites(MOVING, this::later);
+  }
+
+  /** This copy, or that partner, is about to leave for a new placement. */
+  void expectMove(Partner partner) {}
+
+  void abandonHeldWrites(String reason, Executor outbox) {}
+
+  /** Once in each tick, whatever the partners do. */
+  void ticked() {}
 
   /**
    * A node that holds no copy may only answer a roll call, for itself.
@@ -167,6 +186,9 @@ public abstract sealed class Replicator permits Primary, Replica {
       guard(partner, () -> greeted(partner, id, message));
     } else if (message instanceof Leave(boolean stopped, String reason)) {
       if (failure == null && id == (current == null ? NO_RECONCILIATION : current.id)) {
+        if (reason.equals(MOVING)) {
+          expectMove(partner);
+        }
         part(
             partner, (stopped ? "the other copy has stopped: " : "the other copy left: ") + reason);
         partner.lastContact = stopped ? new Status.Contact(CopyState.STOPPED, 0) : null;
@@ -219,6 +241,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   public final void tick() {
     partners.forEach(partner -> guard(partner, () -> waited(partner)));
     stamping.tick(limits.retryTicks());
+    ticked();
     if (hasUnsyncedNotes() && ++unsavedTicks >= UNSAVED_TICKS) {
       unsavedTicks = 0;
       if (epochs.needsSync()) {
@@ -255,7 +278,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     return isServing() && stamping.isStamped() && !hasBacklog() && memory.isSynced();
   }
 
-  private boolean isWaiting() {
+  boolean isWaiting() {
     boolean isWaiting = stamping.isCalling();
     for (Partner partner : partners) {
       isWaiting |= isWaitingFor(partner);
@@ -277,13 +300,14 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   private void refuse(Receipt receipt) {
+    String reason = whyNoWrites();
+    later(() -> receipt.failed(new UnavailableException(reason)));
+  }
+
+  final String whyNoWrites() {
     String reason =
         role == CopyRole.PRIMARY ? report.status().reason() : "this copy is not the primary";
-    later(
-        () ->
-            receipt.failed(
-                new UnavailableException(
-                    reason.isEmpty() ? "the copies are busy; try again" : reason)));
+    return reason.isEmpty() ? "the copies are busy; try again" : reason;
   }
 
   /**
@@ -325,12 +349,21 @@ public abstract sealed class Replicator permits Primary, Replica {
       failure = problem;
       stamping.stop();
       leaveAll(problem);
+      abandonHeldWrites(problem, this::later);
     }
   }
 
   /** Ends the reconciliations, and fails the writes and reads under way. No event may follow. */
   public final void close(String reason) {
     leaveAll(reason);
+    abandonHeldWrites(reason, this::later);
+    release();
+  }
+
+  /** The same, but a {@link #successor} must follow, which may finish the writes. */
+  public final void closeForMove() {
+    partners.forEach(this::expectMove);
+    leaveAll(MOVING);
     release();
   }
 

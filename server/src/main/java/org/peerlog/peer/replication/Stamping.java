@@ -185,6 +185,13 @@ final class Stamping {
     }
   }
 
+  /** A partner has just come up or changed its placement, and may have dropped the question. */
+  void askAgain() {
+    if (call != null && !call.silent().isEmpty()) {
+      call.retry();
+    }
+  }
+
   void tick(int retryTicks) {
     if (call != null && ++quietTicks >= retryTicks) {
       quietTicks = 0;

@@ -187,7 +187,7 @@ public final class Node implements AutoCloseable {
             copies::inStepAtMillis,
             copies::recordsHolder,
             copies::servesWithout,
-            placement -> KnownOwners.hasChecked(folder.root(), placement));
+            folder::hasChecked);
     Keyrings keyrings =
         own(new Keyrings(id, () -> agreed, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     byte[] secret = folder.credentials().secret().getEncoded();

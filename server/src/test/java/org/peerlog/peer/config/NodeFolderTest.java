@@ -18,6 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.peer.membership.AuthorityFolder;
 import org.peerlog.peer.membership.ClusterInit;
+import org.peerlog.peer.membership.MemberFolder;
+import org.peerlog.peer.membership.OwnerFolder;
+import org.peerlog.peer.trust.Placement;
 
 class NodeFolderTest {
   @TempDir Path folder;
@@ -113,6 +116,34 @@ class NodeFolderTest {
       assertThat(file).hasContent(newer);
     }
     assertThat(serials).containsExactly(2L);
+  }
+
+  @Test
+  void aPlacementThatCannotBeSavedIsUsedAndSavedLater() throws IOException {
+    NodeFolder node = NodeFolder.open(home);
+    var admin = AuthorityFolder.open(folder.resolve("authority"));
+    Placement swapped =
+        new OwnerFolder(folder.resolve("owners/acme"))
+            .place(
+                "acme",
+                new MemberFolder(folder.resolve("nodes/n1")).lastRequest(),
+                new MemberFolder(home).lastRequest(),
+                true);
+    admin.place(swapped, false);
+    // A folder in the place of the draft fails each write, as a full disk does.
+    Path obstacle = home.resolve(KnownOwners.FILE + "." + ProcessHandle.current().pid() + "/full");
+    Files.createDirectories(obstacle);
+
+    assertThat(node.offer(admin.directory().text())).isTrue();
+    node.refresh();
+    assertThat(node.get().serial()).isEqualTo(admin.directory().serial());
+    assertThat(node.hasChecked(swapped)).isTrue();
+    assertThat(KnownOwners.hasChecked(home, swapped)).isFalse();
+
+    Files.delete(obstacle);
+    node.refresh();
+    assertThat(KnownOwners.hasChecked(home, swapped)).isTrue();
+    assertThat(NodeFolder.open(home).get().serial()).isEqualTo(admin.directory().serial());
   }
 
   private void assertRefused(String... words) {

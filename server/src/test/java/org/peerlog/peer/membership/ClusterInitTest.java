@@ -57,13 +57,15 @@ class ClusterInitTest {
       assertRefused(new ClusterInit(folder, peers, five, 7400, 2, bad), "pairs of nodes");
     }
     assertRefused(new ClusterInit(folder, peers, five, 7400, 3, List.of(0, 1)), "can't have 3");
-    new ClusterInit(folder, peers, five, 7400, 2, List.of(0, 3, 2, 1)).run();
+    assertRefused(
+        new ClusterInit(folder, peers, five, 7400, 2, List.of(0, 3, 2, 1)), "node 4 alone");
+    new ClusterInit(folder, peers, five, 7400, 2, List.of(0, 3)).run();
 
     JsonNode cluster = new ObjectMapper().readTree(folder.resolve("cluster.json").toFile());
     assertThat(cluster.get("peers").findValuesAsText("primary"))
         .containsExactly("n0", "n1", "n2", "n3", "n4", "n0");
     assertThat(cluster.get("peers").findValuesAsText("replica"))
-        .containsExactly("n3", "n2", "n1", "n0", "n0", "n3");
+        .containsExactly("n3", "n2", "n4", "n0", "n1", "n3");
   }
 
   @Test

@@ -274,6 +274,32 @@ class JoiningTest {
     place("acme", "b1", "a2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b1", "b2", "b2 b2", "b1 b1 b2"})
+  void anUnsentPlacementDoesNotBlockARecovery(String primariesSignedFor) {
+    admit(false, request("b1", "b1", "acme"), request("b2", "b2", "acme"));
+    Placement moved = sign("acme", "b1", "a2");
+    admin.place(moved, false);
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    JoinRequest replica = member("a2").lastRequest();
+    var seen = List.of(new History.CompleteCopy(key("b1"), moved.signedAtMillis()));
+    Placement last =
+        owner.place(
+            "acme", member("b1").lastRequest(), replica, new OwnerChoices(false, false, seen));
+
+    for (String primary : primariesSignedFor.split(" ", -1)) {
+      last =
+          owner.place(
+              "acme",
+              member(primary).lastRequest(),
+              replica,
+              new OwnerChoices(false, true, List.of()));
+    }
+    admin.place(last, false);
+    assertThat(admin.directory().register().placement("acme")).isEqualTo(last);
+    assertThat(last.history().formerPrimaries()).doesNotContain(key("a1"));
+  }
+
   @Test
   void aRestoredOwnersFolderCannotSendAPrimaryBackToItsOldTokens() throws IOException {
     admit(false, request("b1", "b1", "acme"));

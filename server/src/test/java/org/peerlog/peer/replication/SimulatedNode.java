@@ -206,7 +206,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
 
   void assume(CopyRole newRole, Assignment next) {
     role = newRole;
-    event(copy -> copy.close("moved"));
+    event(Replicator::closeForMove);
     assignment = next;
     event(copy -> replicator = copy.successor(newRole));
   }

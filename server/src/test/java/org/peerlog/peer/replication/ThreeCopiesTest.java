@@ -2,8 +2,11 @@ package org.peerlog.peer.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future.State;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -80,6 +83,49 @@ class ThreeCopiesTest {
     peer.node(0).replaceDisk(old);
     move(List.of(0, 2), false);
     assertThat(peer.node(2).store().forgotten().before()).isEqualTo(2);
+  }
+
+  @Test
+  void noWriteIsRefusedWhileALostReplicaIsReplaced() {
+    for (long seed = 0; seed < 500; seed++) {
+      var random = new SplittableRandom(seed);
+      var moving = new PlacedPeer(random, 5, List.of(0, 1, 2));
+      assertThat(moving.heal()).isTrue();
+      moving.kill(2);
+      moving.pass(1);
+      moving.place(List.of(0, 1, 3), true);
+      int[] installAtStep = {random.nextInt(60), random.nextInt(60)};
+      var writes = new ArrayList<CompletableFuture<Long>>();
+      for (int step = 0; step < 100; step++) {
+        for (int id = 0; id < 2; id++) {
+          if (step == installAtStep[id]) {
+            moving.install(id);
+          }
+        }
+        if (random.nextInt(3) == 0) {
+          writes.add(moving.write(0, 0));
+        }
+        int from = random.nextInt(2);
+        var _ = moving.link(from, 1 - from).step();
+      }
+      assertThat(moving.heal()).isTrue();
+      moving.pass(5);
+      assertThat(writes).as("seed " + seed).allMatch(each -> each.state() == State.SUCCESS);
+      assertThat(writes.stream().map(CompletableFuture::join)).isSorted().doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aWriteThatWaitsForAMoveIsRefusedIfTheOtherReplicaStaysAway() {
+    peer.kill(2);
+    peer.place(List.of(0, 1, 3), true);
+    var logged = peer.write(0, 0);
+    peer.install(0);
+    var later = peer.write(0, 0);
+    peer.pass(60);
+    assertThat(logged).isCompletedExceptionally();
+    assertThat(later).isCompletedExceptionally();
+    assertThat(peer.write(0, 0)).isCompletedExceptionally();
   }
 
   @Test
