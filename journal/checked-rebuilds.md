@@ -37,4 +37,4 @@ A forgery passes once in about two billion tries. Each try but the first is a wh
 
 **A primary with another key** had no secret that the host lacked. It now [gets the key from the owner](handing-over-code-keys.md).
 
-**Earlier versions** ([B2180](bugs/B2180-rebuild-believes-an-altered-past.md)). A host can alter or drop those, and keep the latest right. To check them needs the code of every retained version, which no store keeps and 0.2.0 would refuse in a checkpoint. The latest facts are not at risk, and `peerlog verify` shows an altered answer.
+**Earlier versions** ([B2180](bugs/B2180-rebuild-believes-an-altered-past.md)). A primary now [checks those that it wrote](primarys-own-codes.md). For a new one, a host can alter or drop them, and keep the latest right. The latest facts are not at risk, and `peerlog verify` shows an altered answer.

@@ -1,17 +1,18 @@
 # B3035: the placement that "need not be sent" makes the authority refuse a later recovery
 
-- Status: open
+- Status: mended
 - Promises: P47, P194, P195, P43
-- Tests: operator/unsent_placement_blocks_recovery.py
-- Kind: operations
-- Symptom: The placement that "need not be sent" makes the authority refuse a later recovery.
+- Tests: operator/unsent_placement_blocks_recovery.py, JoiningTest
 
 ## How it showed
 
-An independent test of saved data and the operator's tools found it at 55954b78. The cause and the suggested fix come from reading the code.
+An independent test found it on real nodes of 55954b78. After a move of the primary, the owner signs again and does not send that, as the manual allows. The authority then refuses the placement that replaces a lost primary, and the one that a restore asks for, unless every token is dropped.
 
-- **Steps.** Move the primary to a new node, with the former primary as the replica. As membership.md says for that case, write once, run `owner place` again, and do not send it. Later either lose the primary's machine and sign for a new one with `--former-is-off`, or restore a backup and sign the command that the status prints.
-- **Result.** The authority refuses both: "the new primary of x could not take over its tokens… Have the owner first sign for the present two nodes, while they run… or say --drop-tokens". The nodes are lost or waiting, so of that advice only ending every token is left. Any unsent placement that directly follows a new primary's does the same.
-- **Cause.** `Succession.formerPrimaries` clears the list once the new primary has been seen complete. The proof of that is in `completeCopies` of the unsent placement alone, and the next one does not repeat it. The authority still has that primary as the move's newcomer, so `MoveRules.checkTokensFollow` wants the primaries before it.
-- **Fix.** Carry each copy's last sighting from one placement to the next for as long as it holds the peer, so that the authority learns what an unsent placement knew.
-- **Seen:** 2 of 2 runs for each recovery, and once in a random history. With no unsent placement both recover, with their tokens.
+## Cause
+
+The unsent placement had seen the new primary complete, and so dropped the primaries before it. The next placement did not repeat that sighting, so the authority still wanted them.
+
+## Fix
+
+`Succession` repeats a primary's sighting for as long as that primary is named and can't be seen again. It repeats no replica's, since the authority reads an old one as a replica that never met its primary, and no `--survivor-is-complete`.
+`anUnsentPlacementDoesNotBlockARecovery` shows it. It costs nothing.

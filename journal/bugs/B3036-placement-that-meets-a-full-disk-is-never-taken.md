@@ -1,17 +1,18 @@
 # B3036: a placement that meets a full disk is refused, and not taken when there is room again
 
-- Status: open
+- Status: mended
 - Promises: P38, P128, P300
-- Tests: operator/placement_that_meets_a_full_disk_is_never_taken.py
-- Kind: operations
-- Symptom: A placement that meets a full disk is refused, and not taken when there is room again.
+- Tests: operator/placement_that_meets_a_full_disk_is_never_taken.py, NodeFolderTest
 
 ## How it showed
 
-An independent test of saved data and the operator's tools found it at 55954b78. The cause and the suggested fix come from reading the code.
+An independent test found it on real nodes of 55954b78. One of three copies has a full disk, and the owner drops it. The peer takes no writes from then on, even once there is room.
 
-- **Steps.** With three copies, fill the disk that has one replica's folder. Writes go on. Drop that replica, as three-copies.md says. Ten seconds later, free the disk.
-- **Result.** The peer takes no writes from the placement on, and still none 90 s after there is room. Its status says "Start its node" of a node that is running. With two copies and a placement that swaps them, both nodes stay `primary` and `waiting_for_partner`, and the peer answers nothing. A move to a new node did recover.
-- **Cause.** `NodeFolder.offer` calls `holdToOwners`, which must save `owners.txt`, and treats the failed write as a refusal of the directory. `Gossip.Exchange.receivedDirectory` logs that, and never asks again while the link stays up.
-- **Fix.** Ask again after a failure that may pass. Better, act on a placement whose signature is good, keep the owners in memory, and save both files when there is room, as is nearly done for `directory.txt`.
-- **Seen:** 2 of 2 runs, and once with two copies. The control passes.
+## Cause
+
+`NodeFolder` took a failure to save `owners.txt` for a refusal of the directory, and nothing offered it again. A directory that was in use but not saved stayed unsaved too.
+
+## Fix
+
+A directory whose signatures are good is used at once. What can't be saved is kept in memory, and saved at the next look at the folder that finds room. A node starts in that state too.
+If it dies before there is room, it starts with the earlier directory, and gets the later one again. `aPlacementThatCannotBeSavedIsUsedAndSavedLater` shows it.

@@ -1,17 +1,21 @@
 # B3103: replacing a lost replica of three refuses writes for half a second
 
-- Status: open
+- Status: mended
 - Promises: P129
-- Tests: forms/replacing_a_lost_replica_refuses_writes.py
-- Kind: operations
-- Symptom: Replacing a lost replica of three refuses writes for half a second.
+- Tests: forms/replacing_a_lost_replica_refuses_writes.py, ThreeCopiesTest
 
 ## How it showed
 
-An independent record of clients' requests under faults found it at 55954b78. The cause and the suggested fix come from reading the code.
+An independent test found it on real nodes of 55954b78. A peer has three copies, and is written every 5 ms. While a lost replica is replaced, every write gets 503 for half a second.
 
-- **Steps:** a peer has three copies, and is written every 5 ms. Kill a replica, and writes go on. Sign for the primary, the other replica and a new node with `--former-is-off`, and install that at the primary.
-  For about 0.5 s every write gets 503, "writes wait until the other copy has answered under the latest placement". They are refused, and do not wait. In the records, the other replica also gave 503 to two queries.
-- **Cause:** `CopyLifecycle.reassign` ends the epoch, and the primary takes no write until its roll call has ended. The time is that of `retryTicks` (5 of 100 ms), so the first question is probably lost at a replica that has yet to get the directory, and is repeated only by `Stamping.tick`.
-- **Fix:** hold writes for a few seconds during a roll call that awaits only the present copies, as behind a large write. Ask again as soon as a partner shows that it has the placement.
-- **Seen:** at 3 of 3 replacements in the case, and 4 of 4 in the records.
+## Cause
+
+A new placement ends the epoch. The writes under way were failed, and new ones refused until the roll call had ended. Its first question was often lost at a replica that had yet to get the directory.
+
+## Fix
+
+If a copy that was in step leaves for a new placement, the primary holds its writes for up to 3 s (`HeldWrites`), and hands them to its successor. One that was already logged is acknowledged once a replica shows a log with its very place. The roll call asks again as soon as a partner knocks.
+Holding only new writes would not have done: at that rate, a write is often under way.
+
+A write that must be refused after all gets its 503 up to 3 s later. A write that is amid its parts is still refused, and so can be a query at a replica that has the new placement before the primary.
+`noWriteIsRefusedWhileALostReplicaIsReplaced` shows it, in 500 orders of frames, writes and directories.

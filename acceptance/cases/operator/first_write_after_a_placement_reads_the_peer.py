@@ -8,6 +8,7 @@ With --control the same placement is signed with the tools of 0.3.0, so it has n
 import time
 
 from _ops import TRIGGER, Site, last_release, main, need
+from releases import RELEASE_0_4_0, launcher_of
 from world import NEW
 
 FACTS = 8_000_000
@@ -37,8 +38,9 @@ def case():
         w.up()
         w.rules("n0", RULES)
         need(w.http("n0", "x", "POST", "/facts/b", rows(), kind="text/csv", timeout=240)[0] == 200, "the load failed")
-        w.restart("n0")
-        w.restart("n1")
+        for release in (launcher_of(RELEASE_0_4_0), NEW):
+            w.restart("n0", release)
+            w.restart("n1", release)
         before = longest_pause(w, 5)
         if TRIGGER:
             w.launcher = NEW

@@ -10,6 +10,7 @@ import signal
 
 from _forgery import other_backup, rows_once_met, swap_the_copy
 from _ops import TRIGGER, Site, last_release, main, need
+from releases import RELEASE_0_4_0, launcher_of
 from world import NEW, eventually
 
 
@@ -19,8 +20,9 @@ def case():
         w.up()
         w.rules("n0")
         need(w.write("n0", "true"), "the write failed")
-        w.restart("n0")
-        w.restart("n1")
+        for release in (launcher_of(RELEASE_0_4_0), NEW):
+            w.restart("n0", release)
+            w.restart("n1", release)
         w.launcher = NEW
         if not TRIGGER:
             w.cli("authority", "place", w.auth, w.sign("n0", "n1"))

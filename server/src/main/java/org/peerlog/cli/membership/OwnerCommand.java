@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.access.TokenCommand;
 import org.peerlog.cli.output.Screen;
@@ -128,7 +129,8 @@ public final class OwnerCommand {
     }
     List<Placement.Host> hosts = nodes.stream().map(Placement.Host::of).toList();
     var asked = new ArrayList<>(hosts);
-    owner.lastPlacement().ifPresent(last -> asked.addAll(last.hosts()));
+    Optional<Placement> last = owner.lastPlacement();
+    last.ifPresent(before -> asked.addAll(before.hosts()));
     CopyCheck.Findings found = CopyCheck.ask(peer, asked);
     if (!dropTokens && !trustEarlierPrimaries) {
       owner.checkTokensCanFollow(first, found.awaitingTakeover());
@@ -167,14 +169,7 @@ public final class OwnerCommand {
       var dropped = Instant.ofEpochMilli(placement.history().tokensDroppedAtMillis());
       Screen.say("Tokens are dropped as of the placement of " + dropped + ".");
     }
-    // With no word from the primary, this may be a new peer, all of whose writes can be checked.
-    if (found.lastWriters().containsKey(placement.primary().key())
-        && placement.history().handover() instanceof KeyHandover keys
-        && keys.checkedFromMillis() > 0) {
-      Screen.say(
-          "A new primary can't check the peer's last write, and would believe its replica. To end"
-              + " that, make a write once this placement is in force, and then sign again.");
-    }
+    warnOfUncheckedWrite(last.orElse(null), placement, found);
     Screen.say("Back " + folder + " up, and keep it off the nodes.");
     Screen.say("The owner's key, for others to compare: " + Keys.fingerprint(placement.owner()));
     Screen.say(
@@ -217,6 +212,29 @@ public final class OwnerCommand {
       var peer = new PeerClient(http, primary, placement.peer(), owner.proof());
       TokenCommand.show(peer.createToken(name, "owner", lifetime));
       Screen.note("Next, set PEERLOG_TOKEN to it, and run `peerlog status`.");
+    }
+  }
+
+  private static void warnOfUncheckedWrite(
+      @Nullable Placement last, Placement next, CopyCheck.Findings found) {
+    if (!(next.history().handover() instanceof KeyHandover keys) || keys.checkedFromMillis() == 0) {
+      return;
+    }
+    // With no word from the primary, this may be a new peer, all of whose writes can be checked.
+    boolean isSure =
+        found.lastWriters().containsKey(next.primary().key())
+            || (last != null && keys.checkedFromMillis() == next.signedAtMillis());
+    if (last != null && !last.primary().key().equals(next.primary().key())) {
+      Screen.say(
+          ("The new primary %s check the peer's last write, and would believe its replica. If the"
+                  + " present primary runs, do not send this: first sign for the present nodes,"
+                  + " make a write once that is in force, and then sign for the move. Otherwise"
+                  + " compare the facts with your own once it serves.")
+              .formatted(isSure ? "can't" : "may be unable to"));
+    } else if (isSure) {
+      Screen.say(
+          "A new primary can't check the peer's last write, and would believe its replica. To end"
+              + " that, make a write once this placement is in force, and then sign again.");
     }
   }
 

@@ -1,6 +1,8 @@
 package org.peerlog.datalog.store;
 
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
 /** The latest state of a store, or of a checkpoint that is about to replace it. */
 public interface Contents {
@@ -23,4 +25,13 @@ public interface Contents {
    * @return empty if two indexes of one relation disagree
    */
   OptionalLong sum(FactHasher hasher);
+
+  /** Those at which a query would be answered, as things stand now. */
+  LongPredicate readableVersions();
+
+  /**
+   * @param weightBefore the weights of all versions before one, added up. Only a {@linkplain
+   *     #readableVersions readable} version may have any.
+   */
+  SumScan scanSums(FactHasher hasher, LongUnaryOperator weightBefore);
 }

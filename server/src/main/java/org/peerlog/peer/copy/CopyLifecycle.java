@@ -38,6 +38,7 @@ final class CopyLifecycle {
   private final CopyResources node;
   private final Mailbox mailbox;
   private final ReachedFile reached;
+  private final CodeLedgerFile ledger;
   private volatile @Nullable Store store;
 
   /** Null until the store is open, if it would not open, and once closed. */
@@ -56,6 +57,7 @@ final class CopyLifecycle {
     this.node = node;
     this.mailbox = mailbox;
     this.reached = reached;
+    this.ledger = node.records().ledgerFile(copy.peer());
   }
 
   @Nullable Store store() {
@@ -91,6 +93,7 @@ final class CopyLifecycle {
     Replicator last = replicator;
     replicator = null;
     try (reached;
+        ledger;
         Store _ = store) {
       if (last != null) {
         last.retire();
@@ -114,7 +117,7 @@ final class CopyLifecycle {
               copy.peer().name(),
               copy.role(),
               opened,
-              new NodeReplicatorHost(copy, node, opened, reached),
+              new NodeReplicatorHost(copy, node, opened, reached, ledger),
               node.limits());
       opened.onFailure(
           failure ->

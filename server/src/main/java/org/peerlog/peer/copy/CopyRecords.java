@@ -58,6 +58,10 @@ final class CopyRecords {
     return new ReachedFile(folder.resolveSibling("reached"), HostedCopy.nameOf(peer));
   }
 
+  CodeLedgerFile ledgerFile(Peer peer) {
+    return new CodeLedgerFile(folder.resolveSibling("codes"), HostedCopy.nameOf(peer));
+  }
+
   void save(Peer peer, CopyRecord record) {
     String name = HostedCopy.nameOf(peer);
     String line =

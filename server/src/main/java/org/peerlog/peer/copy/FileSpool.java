@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.zip.CRC32C;
 import org.peerlog.datalog.store.DiskReserve;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.peer.replication.Spool;
@@ -16,9 +17,11 @@ import org.slf4j.LoggerFactory;
 final class FileSpool implements Spool {
   private static final Logger LOG = LoggerFactory.getLogger(FileSpool.class);
 
+  private record Frame(int length, long checksum) {}
+
   private final Path path;
   private final RandomAccessFile file;
-  private final Queue<Integer> lengths = new ArrayDeque<>();
+  private final Queue<Frame> frames = new ArrayDeque<>();
   private long start;
   private long end;
 
@@ -48,20 +51,23 @@ final class FileSpool implements Spool {
       throw failure(e);
     }
     end += frame.length;
-    lengths.add(frame.length);
+    frames.add(new Frame(frame.length, checksum(frame)));
   }
 
   @Override
   public boolean isEmpty() {
-    return lengths.isEmpty();
+    return frames.isEmpty();
   }
 
   @Override
   public byte[] first() {
-    var frame = new byte[lengths.element()];
+    var frame = new byte[frames.element().length];
     try {
       file.seek(start);
       file.readFully(frame);
+      if (checksum(frame) != frames.element().checksum) {
+        throw new IOException(path + " is damaged");
+      }
     } catch (IOException e) {
       throw failure(e);
     }
@@ -70,7 +76,13 @@ final class FileSpool implements Spool {
 
   @Override
   public void removeFirst() {
-    start += lengths.remove();
+    start += frames.remove().length;
+  }
+
+  private static long checksum(byte[] frame) {
+    var checksum = new CRC32C();
+    checksum.update(frame);
+    return checksum.getValue();
   }
 
   private static MalformedException failure(IOException cause) {

@@ -15,6 +15,7 @@ import org.peerlog.datalog.store.Transfer;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.peer.replication.Assignment;
 import org.peerlog.peer.replication.CodeKey;
+import org.peerlog.peer.replication.CodeLedger;
 import org.peerlog.peer.replication.CopyRecord;
 import org.peerlog.peer.replication.FrameHeaders;
 import org.peerlog.peer.replication.Reached;
@@ -40,14 +41,17 @@ final class NodeReplicatorHost implements ReplicatorHost {
   private final Store disk;
   private final Readers readers;
   private final ReachedFile reached;
+  private final CodeLedger ledger;
   private @Nullable Secrets secrets;
   private long shownVersion;
 
-  NodeReplicatorHost(HostedCopy copy, CopyResources node, Store disk, ReachedFile reached) {
+  NodeReplicatorHost(
+      HostedCopy copy, CopyResources node, Store disk, ReachedFile reached, CodeLedger ledger) {
     this.copy = copy;
     this.node = node;
     this.disk = disk;
     this.reached = reached;
+    this.ledger = ledger;
     this.readers = copy.readers();
   }
 
@@ -102,6 +106,11 @@ final class NodeReplicatorHost implements ReplicatorHost {
     Reached noted = reached.read();
     copy.notes().setOrder(noted.forgotten());
     return noted;
+  }
+
+  @Override
+  public CodeLedger ledger() {
+    return ledger;
   }
 
   @Override

@@ -1,38 +1,32 @@
 package org.peerlog.peer.replication;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.LastWriter;
 import org.peerlog.datalog.directory.LogPlace;
 import org.peerlog.datalog.store.Contents;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.FactHasher;
-import org.peerlog.datalog.store.Part;
 import org.peerlog.datalog.store.Store;
 
 /**
- * Logs a primary's writes, each with a code that no replica's host can make. That is the {@link
+ * Each of a primary's writes has a code that no replica's host can make. That is the {@link
  * CodeKey#mac} of the entry's place, with 32 bits of the {@link Contents#sum} of that version
  * hidden in its high half. So a replica keeps the proof of its own honesty.
  *
  * <p>The key is the one that the owner has given this node, and will give the next primary. Under a
  * placement that has none, it is the node's own secret.
  *
- * <p>Invariant: if a primary's store ends in a code with a sum, that is the sum of what it holds.
+ * <p>{@link CodeWriter} puts them on entries.
  */
 final class EntryCodes {
   /** As in every code that release 0.2.0 made. */
-  private static final int NO_SUM = 0;
+  static final int NO_SUM = 0;
 
   private final Store store;
   private final ReplicatorHost host;
   private final CodeKey nodeKey;
-
-  /** The place of the last large write, and what its parts add to the sum. */
-  private Position large = Position.START;
-
-  private long changeByParts;
 
   EntryCodes(Store store, ReplicatorHost host) {
     this.store = store;
@@ -66,12 +60,6 @@ final class EntryCodes {
     return LastWriter.UNKNOWN;
   }
 
-  /** For a state that ends in a code of this key. It reads every fact. */
-  static boolean isAsWritten(CodeKey key, Contents state) {
-    int written = sumIn(key, Position.endOf(state), state.lastMac());
-    return written == NO_SUM || written == readSum(key, state);
-  }
-
   static boolean hasSum(CodeKey key, Position place, long code) {
     return sumIn(key, place, code) != NO_SUM;
   }
@@ -84,7 +72,7 @@ final class EntryCodes {
     if (!store.couldHavePrepared(entries)) {
       return 0;
     }
-    int sum = presentSum(key);
+    int sum = sureSum(key, store.lastMac()).orElseGet(() -> readSum(key, store));
     long[] changes = store.changesOfSum(entries, hasher(key));
     for (int i = 0; i < changes.length; i++) {
       Entry entry = entries.get(i);
@@ -110,68 +98,39 @@ final class EntryCodes {
     return entries.size();
   }
 
-  /** Returns the entries with their codes. */
-  List<Entry> append(List<Entry> entries) {
-    List<Entry> coded = new ArrayList<>(entries.size());
-    CodeKey key = writingKey();
-    int sum = presentSum(key);
-    while (coded.size() < entries.size()) {
-      int first = coded.size();
-      for (long change : store.changesOfSum(entries.subList(first, entries.size()), hasher(key))) {
-        Entry entry = entries.get(coded.size());
-        var place = new Position(entry.version(), entry.epoch());
-        sum += (int) (change + (place.equals(large) ? changeByParts : 0));
-        coded.add(entry.withMac(code(key, place, sum)));
-      }
-      store.append(List.copyOf(coded.subList(first, coded.size())));
-    }
-    return coded;
-  }
-
-  void appendPart(Part part) {
-    if (part.index() == 0) {
-      large = new Position(part.version(), part.epoch());
-      changeByParts = 0;
-    }
-    store.appendPart(part);
-    changeByParts += store.changeOfSum(part, hasher(writingKey()));
-  }
-
-  /** For a place that is to have the rules and facts that the store has now. */
-  long codeOfPresentAt(Position place) {
-    return code(writingKey(), place, presentSum(writingKey()));
-  }
-
-  private CodeKey writingKey() {
+  CodeKey writingKey() {
     List<CodeKey> keys = host.ownersKeys();
     return keys.isEmpty() ? nodeKey : keys.getFirst();
   }
 
-  /** A state that the owner has signed for may have been taken unchecked. */
-  private int presentSum(CodeKey key) {
+  /**
+   * The sum in a code for the store's last version, if that key made it. A state that the owner has
+   * signed for may have been taken unchecked.
+   */
+  OptionalInt sureSum(CodeKey key, long code) {
     Position end = Position.endOf(store);
     LogPlace place = end.place();
     boolean isSure =
-        hasMade(key, end, store.lastMac())
+        hasMade(key, end, code)
+            && hasSum(key, end, code)
             && host.assignment().moves().history().stream()
                 .noneMatch(roster -> place.equals(roster.goOnFrom()));
-    int sum = isSure ? sumIn(key, end, store.lastMac()) : NO_SUM;
-    return sum == NO_SUM ? readSum(key, store) : sum;
+    return isSure ? OptionalInt.of(sumIn(key, end, code)) : OptionalInt.empty();
   }
 
-  private static boolean hasMade(CodeKey key, Position place, long code) {
+  static boolean hasMade(CodeKey key, Position place, long code) {
     return place.version() > 0 && (int) unmasked(key, place, code) == 0;
   }
 
-  private static int readSum(CodeKey key, Contents state) {
+  static int readSum(CodeKey key, Contents state) {
     return (int) state.sum(hasher(key)).orElse(NO_SUM);
   }
 
-  private static int sumIn(CodeKey key, Position place, long code) {
+  static int sumIn(CodeKey key, Position place, long code) {
     return (int) (unmasked(key, place, code) >>> Integer.SIZE);
   }
 
-  private static long code(CodeKey key, Position place, int sum) {
+  static long code(CodeKey key, Position place, int sum) {
     return unmasked(key, place, (long) sum << Integer.SIZE);
   }
 
@@ -180,7 +139,7 @@ final class EntryCodes {
   }
 
   /** No version is negative, so these codes never leave the node. */
-  private static FactHasher hasher(CodeKey key) {
+  static FactHasher hasher(CodeKey key) {
     return new FactHasher(key.mac(-1, 0), key.mac(-1, 1));
   }
 }

@@ -48,7 +48,7 @@ final class Pipeline {
   private final Store store;
   private final ReplicationLimits limits;
   private final Executor outbox;
-  private final EntryCodes codes;
+  private final CodeWriter codes;
   private final Predicate<Write> isToBeTried;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Decided> decided = new ArrayDeque<>();
@@ -61,7 +61,7 @@ final class Pipeline {
       Store store,
       ReplicationLimits limits,
       Executor outbox,
-      EntryCodes codes,
+      CodeWriter codes,
       Predicate<Write> isToBeTried) {
     this.isToBeTried = isToBeTried;
     this.codes = codes;

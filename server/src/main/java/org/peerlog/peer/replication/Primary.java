@@ -42,6 +42,8 @@ final class Primary extends Replicator {
    */
   private static final int MOST_RETRIES_FOR_A_PART = 10;
 
+  final CodeWriter codeWriter;
+
   private final Pipeline pipeline;
   private final WriteWindows windows;
   private final Forgetting forgetting;
@@ -68,7 +70,8 @@ final class Primary extends Replicator {
 
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
-    pipeline = new Pipeline(store, limits, this::later, codes, this::isToBeTried);
+    codeWriter = new CodeWriter(store, codes, host.ledger());
+    pipeline = new Pipeline(store, limits, this::later, codeWriter, this::isToBeTried);
     held = new HeldWrites(limits);
     losses = new Losses(this);
     windows = new WriteWindows(host);
@@ -230,8 +233,12 @@ final class Primary extends Replicator {
 
   private void showIfNew(long version) {
     if (version > readable() || !hasShownInEpoch) {
+      if (!hasShownInEpoch) {
+        codeWriter.beginEpoch();
+      }
       hasShownInEpoch = true;
       secure(version);
+      codeWriter.secured(version);
       readers.sendReaders(this::broadcast);
       serve(version);
       broadcast(new ReplicationMessage.Show(version));
@@ -319,6 +326,9 @@ final class Primary extends Replicator {
   /** It is no use to hold them for replicas that are all new, and have yet to be filled. */
   @Override
   void succeed(Replicator last) {
+    if (last instanceof Primary former) {
+      codeWriter.succeed(former.codeWriter);
+    }
     if (last instanceof Primary former
         && former.partners.stream().anyMatch(each -> host.assignment().isOtherCopy(each.node))) {
       held = former.held;
@@ -388,10 +398,17 @@ final class Primary extends Replicator {
     if (following.size() < partners.size()) {
       matchLogs();
     }
-    if (hasBacklog()) {
+    if (canCommit()) {
       readers.keepReadersVersions();
       pipeline.commitNext(epoch, this::replicate);
       pipeline.settle(acknowledged);
+    }
+  }
+
+  @Override
+  void afterSending() {
+    if (canChangeKey()) {
+      codeWriter.advanceKeyChange();
     }
   }
 
@@ -552,6 +569,14 @@ final class Primary extends Replicator {
 
   @Override
   boolean hasBacklog() {
+    return canCommit() || canChangeKey();
+  }
+
+  private boolean canChangeKey() {
+    return codeWriter.isChangingKey() && !pipeline.isAmidParts();
+  }
+
+  private boolean canCommit() {
     return hasShownInEpoch && pipeline.canCommit(large -> windows.tryTake(large, following));
   }
 
@@ -615,6 +640,7 @@ final class Primary extends Replicator {
       countTakenParts();
     } else {
       hasShownInEpoch = false;
+      codeWriter.endEpoch();
       acknowledged = -1;
       if (held.isAmidMove() && !hasStopped()) {
         pipeline.suspend(held);

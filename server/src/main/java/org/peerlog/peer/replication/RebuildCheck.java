@@ -9,22 +9,27 @@ import org.peerlog.datalog.store.Contents;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.SkipEpochs;
 import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.peer.replication.CodeLedger.Code;
 
 /**
  * Decides whether a primary that has lost writes may believe its replica's state.
  *
- * <p>Invariant: a node that made the peer's last write, or whose placement {@link
- * Moves#requiresCodes}, takes only the rules and facts that a primary's {@link EntryCodes code}
- * speaks of, unless the owner has signed for others.
+ * <p>Invariant: a node that has a code of its own for the peer's last version, or whose placement
+ * {@link Moves#requiresCodes}, takes only the rules and facts that a primary's {@link EntryCodes
+ * code} speaks of, unless the owner has signed for others. See {@link PastCheck} too.
  */
 record RebuildCheck(Primary primary, Reconciliation with) {
   /** In no log, so a replica that is asked for what follows it sends a checkpoint. */
   private static final Position NOWHERE = new Position(0, 1);
 
+  /** No version is negative, so this gives a secret number for each meeting. */
+  private static final long SEED_VERSION = -2;
+
   /** Returns the place after which the replica is to send its log. */
   Position begin() {
     Position end = Position.endOf(primary.store);
-    if (key() == null && !needsCode() && !madeLastWrite()) {
+    if (key() == null && !lacksProof()) {
+      forgetOwnCodes();
       return end;
     }
     with.catchUpReceiver.insistOn(this);
@@ -58,9 +63,7 @@ record RebuildCheck(Primary primary, Reconciliation with) {
 
   /** Whether there is no need to fetch the state to refuse it. */
   boolean hasFailed() {
-    return !isExcused()
-        && (with.partner.hasSentOtherFacts
-            || (madeLastWrite() ? !hasOwnCode() : needsCode() && key() == null));
+    return !isExcused() && (with.partner.hasSentOtherFacts || lacksProof());
   }
 
   void require(Contents arrived) {
@@ -69,10 +72,19 @@ record RebuildCheck(Primary primary, Reconciliation with) {
       // It may have gone on from an earlier transfer, which is now dropped.
       throw new MalformedException("the checkpoint is not of the replica's last version");
     }
-    if (!isExcused() && !(key() instanceof CodeKey key && EntryCodes.isAsWritten(key, arrived))) {
+    if (isExcused()) {
+      forgetOwnCodes();
+    } else if (key() == null
+        || !new PastCheck(arrived, primary.codes, primary.host.mac(SEED_VERSION, with.id))
+            .passes(primary.host.ledger(), lastCode())) {
       with.partner.hasSentOtherFacts = true;
       throw new MalformedException(describeRefusal());
     }
+  }
+
+  /** A state that is taken unchecked need not fit them, now or at a later rebuild. */
+  private void forgetOwnCodes() {
+    primary.host.ledger().removeLastWhile(_ -> true);
   }
 
   String describeRefusal() {
@@ -83,8 +95,10 @@ record RebuildCheck(Primary primary, Reconciliation with) {
             + " owner signs %s")
         .formatted(
             end.version(),
-            needsCode() && !madeLastWrite() ? "a primary" : "this node",
-            with.partner.hasSentOtherFacts ? " (its facts or rules are not those written)" : "",
+            moves().requiresCodes() && !madeLastWrite() ? "a primary" : "this node",
+            with.partner.hasSentOtherFacts
+                ? " (its facts or rules are not those written, now or at an earlier version)"
+                : "",
             primary.store.lastVersion(),
             describeLoss(end),
             end.version(),
@@ -117,25 +131,44 @@ record RebuildCheck(Primary primary, Reconciliation with) {
   }
 
   private @Nullable CodeKey key() {
-    return primary.codes.keyOf(with.partnersLog.end(), with.partnersLog.mac());
+    Code last = lastCode();
+    return primary.codes.keyOf(last.place(), last.mac());
   }
 
-  /** A new peer's first primary has no write to defend, and may be given any peer's backup. */
-  private boolean needsCode() {
-    Standing standing = primary.memory.standing();
-    return moves().requiresCodes()
-        && (primary.host.ownersKeys().size() > 1
-            || (standing != Standing.FOUNDING && standing != Standing.UNWRITTEN));
+  /**
+   * This node's own code for the last version that it secured, though another key is on that
+   * version's entry. Any later write has a code of its own. Null if there is no such code.
+   */
+  private @Nullable Code ownCodeOfLastPlace() {
+    return primary.host.ledger().last() instanceof Code noted
+            && noted.place().equals(primary.memory.reached().place())
+            && EntryCodes.hasMade(primary.codes.writingKey(), noted.place(), noted.mac())
+            && isPrimarySince(primary.memory.record().inStepAtMillis())
+        ? noted
+        : null;
+  }
+
+  /** The code that the replica's last version is held to. */
+  private Code lastCode() {
+    Position end = with.partnersLog.end();
+    return !hasOwnCode() && ownCodeOfLastPlace() instanceof Code own && own.place().equals(end)
+        ? own
+        : new Code(end, with.partnersLog.mac());
+  }
+
+  private boolean lacksProof() {
+    Code last = lastCode();
+    if (madeLastWrite() || ownCodeOfLastPlace() != null) {
+      return !primary.codes.isOwn(last.place(), last.mac());
+    }
+    return moves().requiresCodes() && key() == null;
   }
 
   boolean hasOwnCode() {
     return primary.codes.isOwn(with.partnersLog.end(), with.partnersLog.mac());
   }
 
-  /**
-   * The node's own folder outlives its data, so even an emptied copy can know this. A new owner's
-   * keys don't fit the codes from before them.
-   */
+  /** The node's own folder outlives its data, so even an emptied copy can know this. */
   private boolean madeLastWrite() {
     CopyRecord record = primary.memory.record();
     return primary.memory.reached().place().version() > 0

@@ -324,6 +324,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     release();
     // It overlaps the round trip that the frames above begin, and so comes before any outcome.
     guard(memory::sync);
+    guard(this::afterSending);
     if (!mayBeAmidParts()) {
       guard(store::dropParts); // Now, so that the next write need not wait for it.
     }
@@ -394,6 +395,9 @@ public abstract sealed class Replicator permits Primary, Replica {
   abstract boolean acceptOrderToForget(long before, Receipt receipt);
 
   abstract void sync();
+
+  /** Work that the frames of a flush need not wait for. */
+  void afterSending() {}
 
   abstract boolean mayBeAmidParts();
 

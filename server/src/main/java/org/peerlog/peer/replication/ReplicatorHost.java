@@ -40,6 +40,8 @@ public interface ReplicatorHost {
   /** What {@link #noteReached} last noted, or {@link Reached#NOTHING}. */
   Reached reached();
 
+  CodeLedger ledger();
+
   /** A number above this one, and above all that any history of the peer has had so far. */
   long unusedVersion(long above);
 

@@ -56,7 +56,7 @@ final class SkippedVersions {
     primary.store.skipTo(
         end.version(),
         end.epoch(),
-        primary.codes.codeOfPresentAt(end),
+        primary.codeWriter.codeOfPresentAt(end),
         SkipEpochs.skippedBefore(end.epoch(), lastConfirmed < primary.store.lastVersion()),
         lastConfirmed);
   }

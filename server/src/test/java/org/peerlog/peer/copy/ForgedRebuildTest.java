@@ -2,6 +2,8 @@ package org.peerlog.peer.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +97,6 @@ class ForgedRebuildTest {
   }
 
   @Test
-  @KnownBug(id = "B2180", cause = "a checkpoint has the code of its last version alone")
   void norAnotherPast() {
     write(Rack.RULES, Rack.add(0, 3), Rack.add(0, 4));
     stopBoth();
@@ -103,6 +104,58 @@ class ForgedRebuildTest {
 
     start("emptied", "forged");
     assertThat(primary().status().serving()).isFalse();
+  }
+
+  @Test
+  void aPrimaryFromACopyOfItsFolderThatIsOlderThanAnyWriteTakesNoOtherState() throws IOException {
+    stopBoth();
+    Path early = Files.createDirectories(folder.resolve("early/home0/copies"));
+    Files.copy(folder.resolve("home0/copies/acme"), early.resolve("acme"));
+    start("n0", "n1");
+    write(Rack.RULES, Rack.add(0, 3));
+    stopBoth();
+    var _ = forge("no code");
+
+    start("early/n0", "forged");
+    assertThat(primary().status().serving()).isFalse();
+
+    rack.stop(1);
+    rack.start(1, folder.resolve("n1"));
+    rack.awaitPaired();
+    assertThat(Rack.facts(primary(), LATEST)).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  @KnownBug(id = "B2180", cause = "only the primary's own folder has the earlier versions' codes")
+  void aPrimaryOnANewMachineTakesNoOtherPast() {
+    write(Rack.RULES, Rack.add(0, 3), Rack.add(0, 4));
+    stopBoth();
+    LogPlace place = forge("another past");
+    var moved = new Peer(1, ACME.name(), 2, 1);
+    rack.signOff(moved, place);
+
+    rack.start(1, folder.resolve("forged"));
+    rack.start(2, folder.resolve("n2"));
+    Copy primary = rack.copy(2, moved);
+    Rack.await(() -> primary.status().paired() || primary.status().reason().contains("proof"));
+    assertThat(primary.status().serving()).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "B3224", cause = "the placement can't require a code that may not exist")
+  void aNewPrimaryAfterANewOwnerTakesNoOtherState() {
+    write(Rack.RULES, Rack.add(0, 3));
+    rack.changeOwner(ACME);
+    stopBoth();
+    LogPlace place = forge("no code");
+    var moved = new Peer(1, ACME.name(), 2, 1);
+    rack.signOff(moved, place);
+
+    rack.start(1, folder.resolve("forged"));
+    rack.start(2, folder.resolve("n2"));
+    Copy primary = rack.copy(2, moved);
+    Rack.await(() -> primary.status().paired() || primary.status().reason().contains("proof"));
+    assertThat(primary.status().serving()).isFalse();
   }
 
   @Test

@@ -207,6 +207,11 @@ final class Rack implements AutoCloseable {
     publish(List.of(peer), Map.of(peer.id(), moves));
   }
 
+  /** Its next placement is from a new folder. */
+  void changeOwner(Peer peer) {
+    owners.remove(peer.name());
+  }
+
   /** As an authority does that is restored without the latest directory. */
   void loseLastPlacement(Peer peer) {
     Objects.requireNonNull(histories.get(peer.name())).removeLast();

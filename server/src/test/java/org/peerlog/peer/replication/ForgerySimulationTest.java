@@ -52,6 +52,10 @@ class ForgerySimulationTest {
     private int newPrimaries;
 
     private boolean hasPrimaryWritten;
+
+    /** Whether the primary has served under the latest placement. */
+    private boolean hasServed = true;
+
     private int refused;
 
     Run(SplittableRandom random) {
@@ -86,6 +90,10 @@ class ForgerySimulationTest {
               isLastWriteKeyed = false;
               sign(next, false);
               if (random.nextBoolean()) {
+                hasServed = random.nextBoolean();
+                if (hasServed) {
+                  heal();
+                }
                 rebuild(/* isOnNewMachine= */ false);
               }
             }
@@ -93,6 +101,7 @@ class ForgerySimulationTest {
           default -> rebuild(random.nextInt(3) > 0);
         }
         heal();
+        hasServed = true;
       }
       return refused;
     }
@@ -146,11 +155,12 @@ class ForgerySimulationTest {
         peer.node(next.getFirst()).replaceDisk(Image.EMPTY);
       }
       SimulatedNode primary = peer.node(next.getFirst());
-      if (isProtected && random.nextBoolean()) {
+      boolean knowsItsOwn = hasServed && !isOnNewMachine;
+      if ((isProtected || knowsItsOwn) && random.nextBoolean()) {
         Map<Integer, Image> honest = new HashMap<>();
         for (int id : random.nextBoolean() ? replicas : replicas.subList(0, 1)) {
           honest.put(id, peer.node(id).disk());
-          forge(id);
+          forge(id, knowsItsOwn || !formerPrimaries.contains(id));
         }
         next.forEach(peer::install);
         next.forEach(peer::start);
@@ -165,7 +175,7 @@ class ForgerySimulationTest {
     }
 
     /** The places stay, since the roll call would notice others. */
-    private void forge(int id) {
+    private void forge(int id, boolean usesOwnKey) {
       SimulatedNode host = peer.node(id);
       Image disk = host.disk();
       int[] writes =
@@ -180,7 +190,7 @@ class ForgerySimulationTest {
       long code =
           switch (random.nextInt(3)) {
             case 0 -> 0;
-            case 1 -> formerPrimaries.contains(id) ? 0 : codeByOwnKey(host, entries);
+            case 1 -> usesOwnKey ? codeByOwnKey(host, entries) : 0;
             default -> last.mac();
           };
       entries.set(entries.size() - 1, last.withMac(code));
@@ -190,10 +200,13 @@ class ForgerySimulationTest {
     private static long codeByOwnKey(SimulatedNode host, List<Entry> entries) {
       var store = new SimulatedStore(new Image(entries, 1, new byte[0]), 0, () -> {});
       Position end = Position.endOf(store);
-      return new EntryCodes(store, host).codeOfPresentAt(end);
+      return new CodeWriter(store, new EntryCodes(store, host), new SimulatedLedger())
+          .codeOfPresentAt(end);
     }
 
     private void heal() {
+      var _ = peer.heal();
+      peer.pass(3); // A primary with a new key reads its facts.
       assertThat(peer.heal())
           .as(() -> peer.node(peer.placement().getFirst()).status().reason())
           .isTrue();

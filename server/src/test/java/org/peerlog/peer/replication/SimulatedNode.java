@@ -65,6 +65,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   /** Null unless a later note is unsynced. */
   private @Nullable Reached syncedReached;
 
+  CodeLedger ledger = new SimulatedLedger();
   final List<Reached> returnedNotes = new ArrayList<>();
   boolean awaitsWitnesses;
   CopyRole role;
@@ -310,6 +311,11 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   @Override
   public Reached reached() {
     return reached;
+  }
+
+  @Override
+  public CodeLedger ledger() {
+    return ledger;
   }
 
   @Override

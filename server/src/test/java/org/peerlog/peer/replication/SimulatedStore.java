@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
@@ -34,6 +36,7 @@ import org.peerlog.datalog.store.SkipEpochs;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.StoreFailedException;
+import org.peerlog.datalog.store.SumScan;
 import org.peerlog.datalog.store.Transfer;
 import org.peerlog.datalog.store.Write;
 import org.peerlog.datalog.value.ByteReader;
@@ -297,6 +300,39 @@ final class SimulatedStore implements Store {
   @Override
   public OptionalLong sum(FactHasher hasher) {
     return OptionalLong.of(Arrays.stream(changesOfSum(image.entries, hasher)).sum());
+  }
+
+  @Override
+  public LongPredicate readableVersions() {
+    return version -> snapshot(version, lastVersion()) instanceof Reading.Ready;
+  }
+
+  @Override
+  public SumScan scanSums(FactHasher hasher, LongUnaryOperator weightBefore) {
+    long[] changes = changesOfSum(image.entries, hasher);
+    return new SumScan() {
+      private int stepsLeft = 1 + changes.length % 3;
+
+      @Override
+      public boolean advance() {
+        return --stepsLeft > 0;
+      }
+
+      @Override
+      public OptionalLong finish() {
+        long sum = 0;
+        long total = 0;
+        for (int version = 1; version <= changes.length; version++) {
+          sum += changes[version - 1];
+          total +=
+              sum * (weightBefore.applyAsLong(version + 1L) - weightBefore.applyAsLong(version));
+        }
+        return OptionalLong.of(total);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override

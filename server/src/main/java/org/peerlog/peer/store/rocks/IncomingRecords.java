@@ -10,11 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.Contents;
 import org.peerlog.datalog.store.FactHasher;
 import org.peerlog.datalog.store.Forgotten;
 import org.peerlog.datalog.store.StoreFailedException;
+import org.peerlog.datalog.store.SumScan;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.MalformedException;
 import org.peerlog.peer.store.rocks.database.Database;
@@ -55,15 +58,35 @@ final class IncomingRecords implements AutoCloseable {
 
   private static final long MOST_VERSIONS = 1L << 60;
 
-  private record Arrived(Database database, long lastVersion, long lastMac) implements Contents {
+  private record Arrived(Database database, Log log, Progress progress) implements Contents {
+    @Override
+    public long lastVersion() {
+      return progress.lastVersion();
+    }
+
+    @Override
+    public long lastMac() {
+      return progress.lastMac();
+    }
+
+    @Override
+    public LongPredicate readableVersions() {
+      return VersionSpan.readableIn(database, progress);
+    }
+
+    @Override
+    public SumScan scanSums(FactHasher hasher, LongUnaryOperator weightBefore) {
+      return new WeightedSums(database, progress, hasher, weightBefore);
+    }
+
     @Override
     public long epochAt(long version) {
-      return new Log(database).epochAt(version);
+      return log.epochAt(version);
     }
 
     @Override
     public OptionalLong sum(FactHasher hasher) {
-      return new FactSums(database, new Catalog(database).newest(), lastVersion, hasher).whole();
+      return new FactSums(database, new Catalog(database).newest(), lastVersion(), hasher).whole();
     }
   }
 
@@ -291,7 +314,7 @@ final class IncomingRecords implements AutoCloseable {
     saveEvents(events.size(), /* endsBucket= */ true);
     database.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), encoded));
     tables.moveInto(database);
-    check.accept(new Arrived(database, progress.lastVersion(), progress.lastMac()));
+    check.accept(new Arrived(database, new Log(database), progress));
     database.close();
     StoreFolder.sync(folder);
     return folder;

@@ -12,6 +12,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.store.Checkpoint;
@@ -29,6 +31,7 @@ import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.StoreFailedException;
 import org.peerlog.datalog.store.StoreSettings;
+import org.peerlog.datalog.store.SumScan;
 import org.peerlog.datalog.store.Transfer;
 import org.peerlog.datalog.store.UnreadableException;
 import org.peerlog.datalog.store.Write;
@@ -215,6 +218,18 @@ final class RocksStore implements Store {
   @Override
   public OptionalLong sum(FactHasher hasher) {
     return state.sums(hasher).whole();
+  }
+
+  @Override
+  public LongPredicate readableVersions() {
+    StoreState current = state;
+    return VersionSpan.readableIn(current.database(), current.progress());
+  }
+
+  @Override
+  public SumScan scanSums(FactHasher hasher, LongUnaryOperator weightBefore) {
+    StoreState current = state;
+    return new WeightedSums(current.database(), current.progress(), hasher, weightBefore);
   }
 
   @Override

@@ -146,6 +146,14 @@ public final class StoredIndex {
     }
   }
 
+  /** An event's fact, in declared order. */
+  public Value[] factOf(byte[] event) {
+    var cells = new Value[columns.length];
+    var rest = new ByteReader(event, Events.bucketLength(event) + 1, event.length);
+    readRow(Events.lead(event), rest, cells, 0);
+    return cells;
+  }
+
   /** Reads one rest, and puts its fact in a row of {@code cells}, in declared order. */
   void readRow(Value lead, ByteReader rests, Value[] cells, int row) {
     if (columns.length > 0) {

@@ -1,0 +1,60 @@
+package org.peerlog.peer.replication;
+
+import java.util.Arrays;
+import java.util.List;
+import org.peerlog.datalog.store.Entry;
+import org.peerlog.datalog.store.FactHasher;
+import org.peerlog.datalog.store.Part;
+import org.peerlog.datalog.store.Store;
+import org.peerlog.datalog.store.SumScan;
+
+/**
+ * Works out a store's sum under a key that did not make its last code. That reads every fact, so it
+ * goes in steps, and follows the writes that are made between them.
+ *
+ * <p>Invariant: it is shown each entry and part before the store takes that.
+ */
+final class KeyChange implements AutoCloseable {
+  final CodeKey key;
+
+  private final Store store;
+  private final FactHasher hasher;
+  private final SumScan scan;
+  private long changeSinceStart;
+
+  KeyChange(CodeKey key, Store store) {
+    this.key = key;
+    this.store = store;
+    hasher = EntryCodes.hasher(key);
+    long start = store.lastVersion();
+    scan = store.scanSums(hasher, version -> version > start ? 1 : 0);
+  }
+
+  /** Returns whether more is left to read. */
+  boolean advance() {
+    return scan.advance();
+  }
+
+  /** As many of them as {@link Store#changesOfSum} covers. */
+  void follow(List<Entry> entries) {
+    changeSinceStart += Arrays.stream(store.changesOfSum(entries, hasher)).sum();
+  }
+
+  /** Its entry must follow, or the end of the epoch. */
+  void follow(Part part) {
+    changeSinceStart += store.changeOfSum(part, hasher);
+  }
+
+  /** Reads the rest, and returns the sum of the store's last version. */
+  int finish() {
+    return scan.finish().stream()
+        .mapToInt(atStart -> (int) (atStart + changeSinceStart))
+        .findAny()
+        .orElse(EntryCodes.NO_SUM);
+  }
+
+  @Override
+  public void close() {
+    scan.close();
+  }
+}
