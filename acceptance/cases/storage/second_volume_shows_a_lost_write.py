@@ -36,8 +36,16 @@ def case(trigger):
         if not eventually(lambda: w.has_met("n0"), 60):
             raise RuntimeError(f"the copies have not met: {w.status('n0')}")
         if not trigger:
-            return None if eventually(lambda: w.query("n0")[1] == ["acknowledged"], 20) else "the peer has stopped for nothing"
-        return None if "had reached version 2" in w.status("n0").get("reason", "") else f"the loss is unseen: {w.query('n0')}"
+            return (
+                None
+                if eventually(lambda: w.query("n0")[1] == ["acknowledged"], 20)
+                else "the peer has stopped for nothing"
+            )
+        return (
+            None
+            if "had reached version 2" in w.status("n0").get("reason", "")
+            else f"the loss is unseen: {w.query('n0')}"
+        )
 
 
 conclude(case)

@@ -33,7 +33,7 @@ def case(trigger):
         w.start(*OWN)
         w.need(*OWN)
         for node in OWN:
-            if not eventually(lambda: w.query(node)[0] == "complete", 30):
+            if not eventually(lambda at=node: w.query(at)[0] == "complete", 30):
                 raise RuntimeError(f"{node} does not answer")
             _, rows, verdict = w.query(node, as_of={"x": secret})
             if (rows, "version_gone" in str(verdict)) != (([], True) if trigger else (["secret"], False)):

@@ -1,7 +1,7 @@
 package org.peerlog.peer.replication;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -23,7 +23,7 @@ final class PastCheck {
   private final Contents arrived;
   private final EntryCodes codes;
   private final long seed;
-  private final Map<CodeKey, Weights> byKey = new IdentityHashMap<>();
+  private final Map<CodeKey, Weights> byKey = new HashMap<>();
   private long lastShared;
 
   PastCheck(Contents arrived, EntryCodes codes, long seed) {
