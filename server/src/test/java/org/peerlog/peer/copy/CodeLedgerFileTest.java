@@ -27,7 +27,7 @@ class CodeLedgerFileTest {
     try (var ledger = new CodeLedgerFile(folder, "acme")) {
       for (int step = 0; step < 3000; step++) {
         switch (random.nextInt(20)) {
-          case 0 -> ledger.close();
+          case 0 -> restart(ledger);
           case 1 -> {
             long last = Math.max(oldest, version - random.nextInt(4));
             ledger.removeLastWhile(code -> code.place().version() > last);
@@ -68,6 +68,11 @@ class CodeLedgerFileTest {
       ledger.add(codes.get(3));
       assertThat(all(ledger)).containsExactly(codes.get(0), codes.get(2), codes.get(3));
     }
+  }
+
+  /** It opens its file again at the next call. */
+  private static void restart(CodeLedgerFile ledger) {
+    ledger.close();
   }
 
   private static List<Code> all(CodeLedger ledger) {
