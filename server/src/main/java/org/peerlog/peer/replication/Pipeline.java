@@ -28,9 +28,9 @@ import org.peerlog.datalog.store.Write;
 final class Pipeline {
   private static final int LARGE_ENTRY_BYTES = 256 << 10;
 
-  private record Queued(Write write, Receipt receipt) {}
+  record Queued(Write write, Receipt receipt) {}
 
-  private record Decided(
+  record Decided(
       long version,
       int bytes,
       boolean isRules,
@@ -48,7 +48,7 @@ final class Pipeline {
   private final Store store;
   private final ReplicationLimits limits;
   private final Executor outbox;
-  private final EntryCodes codes;
+  private final CodeWriter codes;
   private final Predicate<Write> isToBeTried;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Decided> decided = new ArrayDeque<>();
@@ -61,7 +61,7 @@ final class Pipeline {
       Store store,
       ReplicationLimits limits,
       Executor outbox,
-      EntryCodes codes,
+      CodeWriter codes,
       Predicate<Write> isToBeTried) {
     this.isToBeTried = isToBeTried;
     this.codes = codes;
@@ -183,6 +183,15 @@ final class Pipeline {
       Decided write = decided.remove();
       unconfirmedBytes -= write.bytes;
       outbox.execute(write::tell);
+    }
+  }
+
+  /** Hands its writes over, unless one is amid its parts, which the end of an epoch undoes. */
+  void suspend(HeldWrites held) {
+    if (large == null && decided.stream().allMatch(write -> write.version <= store.lastVersion())) {
+      decided.forEach(write -> held.add(write, store));
+      decided.clear();
+      queued.removeIf(write -> held.add(write.write, write.receipt));
     }
   }
 
