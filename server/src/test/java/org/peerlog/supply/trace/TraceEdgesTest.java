@@ -31,7 +31,6 @@ class TraceEdgesTest {
   private static InProcessCluster cluster;
 
   private final String name = UNUSED.next();
-  private final PeerClient peer = cluster.owner(name);
 
   @BeforeAll
   static void found(@TempDir Path folder) throws Exception {
@@ -50,12 +49,16 @@ class TraceEdgesTest {
     cluster.close();
   }
 
+  private PeerClient peer() {
+    return cluster.owner(name);
+  }
+
   private static Changes raw(Changes changes, String part) {
     return changes.add("part", part).add("raw", part);
   }
 
   private Changes door(String rules) throws IOException {
-    peer.installRules(rules);
+    peer().installRules(rules);
     return new Changes()
         .add("part", "DOOR")
         .add("product", "DOOR")
@@ -68,7 +71,7 @@ class TraceEdgesTest {
 
   /** Each row's part, status and note. */
   private List<String> rows(Query form) throws IOException {
-    Answer answer = peer.ask(form);
+    Answer answer = peer().ask(form);
     var _ = answer.requireComplete();
     return answer.rows().stream()
         .map(row -> "%s %s %s".formatted(row.get(3), row.get(9), row.get(11)).strip())
@@ -77,7 +80,7 @@ class TraceEdgesTest {
 
   @Test
   void aLotOrPartThatThePeerDoesNotKnowIsAFindingThatSaysSo() throws IOException {
-    peer.write(
+    peer().write(
         door(StandardRules.text())
             .add("lot_input", "DOOR", "SN-0042", "BAR", "mill", "H-8")
             .add("bom", "DOOR", "ROD", "mill", 1));
@@ -94,7 +97,7 @@ class TraceEdgesTest {
 
   @Test
   void aLotWithASeparateAccentIsTheSameLot() throws IOException {
-    peer.write(
+    peer().write(
         raw(door(StandardRules.text()), "SHIM")
             .add("notice", "N-2", "SHIM", name, "M\u00C4RZ-7", "cracks", DAY));
     for (String lot : List.of("MA\u0308RZ-7", "\uFEFFmärz-7")) {
@@ -109,7 +112,7 @@ class TraceEdgesTest {
         .decl batch(p: text, l: text, c: text, m: text, w: text).
         lot_input(P, L, C, M, W) :- batch(P, L, C, M, W).
         """;
-    peer.write(
+    peer().write(
         door(StandardRules.text() + own)
             .add("batch", "DOOR", "sn-1", "BAR", "mill", "h-7")
             .add("batch", "DOOR", "SN-2", "BAR", "mill", "H-7")
@@ -120,8 +123,8 @@ class TraceEdgesTest {
 
   @Test
   void aLineThatLeadsToItsOwnPartIsNoBill() throws IOException {
-    peer.installRules(StandardRules.text());
-    peer.write(
+    peer().installRules(StandardRules.text());
+    peer().write(
         new Changes()
             .add("part", "BOX")
             .add("outside", "Gearwell")
@@ -133,20 +136,20 @@ class TraceEdgesTest {
 
   @Test
   void aReplacedLineStaysInEarlierLotsAloneAndOutlivesItsPartsRows() throws IOException {
-    peer.write(
+    peer().write(
         door(StandardRules.text())
             .add("outside", "Stickwell")
             .add("raw", "TAPE")
             .add("bom", "DOOR", "TAPE", "Stickwell", 1)
             .add("shipment", "DOOR", "S-1", "Air", DAY));
-    peer.write(
+    peer().write(
         new Changes()
             .remove("bom", "DOOR", "BAR", "mill", 1)
             .remove("bom", "DOOR", "TAPE", "Stickwell", 1)
             .remove("raw", "TAPE")
             .remove("outside", "Stickwell")
             .add("bom", "DOOR", "ROD", "mill", 1));
-    peer.write(
+    peer().write(
         new Changes()
             .add("shipment", "DOOR", "S-2", "Air", DAY)
             .add("shipment", "DOOR", "s-1", "Jet", DAY));
@@ -154,12 +157,12 @@ class TraceEdgesTest {
     assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
     assertThat(rows(recall("DOOR", "*"))).isEmpty();
 
-    peer.write(
+    peer().write(
         new Changes()
             .allowWithdrawals()
             .remove("shipment", "DOOR", "S-1", "Air", DAY)
             .remove("shipment", "DOOR", "s-1", "Jet", DAY));
-    peer.write(new Changes().add("shipment", "DOOR", "S-1", "Air", DAY));
+    peer().write(new Changes().add("shipment", "DOOR", "S-1", "Air", DAY));
     assertThat(rows(recall("DOOR", "S-1")))
         .as("a lot that was withdrawn and loaded anew")
         .isEmpty();
@@ -172,7 +175,7 @@ class TraceEdgesTest {
             .replace(
                 "bom(A, P, S, Q), not outside(S).",
                 "bom(A, P, S, Q), not outside(S), A != \"DOOR\".");
-    peer.write(door(rules).add("lot_input", "DOOR", "S-1", "BAR", "mill", "H-7"));
+    peer().write(door(rules).add("lot_input", "DOOR", "S-1", "BAR", "mill", "H-7"));
     for (String lot : List.of("*", "S-1")) {
       String holds = "?- form__holds@\"%s\"(\"DOOR\", \"%s\", P, S, L).".formatted(name, lot);
       Answer answer = cluster.owner("mill").ask(holds);
@@ -183,7 +186,7 @@ class TraceEdgesTest {
 
   @Test
   void thePartStarHasNoDeclarations() throws IOException {
-    peer.write(
+    peer().write(
         door(StandardRules.text())
             .add("outside", "Quiet")
             .add("raw", "COAT")
@@ -200,9 +203,9 @@ class TraceEdgesTest {
         StandardRules.text()
             .replace("certificate_of, evidence, accepted.", "certificate_of, accepted.")
             .replace("restricts, bought_only to self", "bought_only to self");
-    peer.write(door(rules).add("restricted", "origin", "XX", "list"));
+    peer().write(door(rules).add("restricted", "origin", "XX", "list"));
     for (String topic : List.of("origin", "pfas")) {
-      Answer answer = peer.asAuditor().ask(Query.ofForm("screen").with("topic", topic));
+      Answer answer = peer().asAuditor().ask(Query.ofForm("screen").with("topic", topic));
       assertThat(Verdicts.require(answer.outcome()).missing())
           .map(Verdict.Missing::reason)
           .map(String::valueOf)
@@ -223,11 +226,11 @@ class TraceEdgesTest {
       made.add("shipment", "DOOR", "sn-" + i, "Air", DAY);
       made.add("lot_input", "DOOR", "Sn-" + i, "BAR", "mill", "H-" + i);
     }
-    peer.write(made);
-    Answer all = peer.ask(Query.ofForm("recalls"));
+    peer().write(made);
+    Answer all = peer().ask(Query.ofForm("recalls"));
     assertThat(all.rows()).hasSize(1);
     assertThat(all.requireComplete().stats().factsRead()).isLessThan(30L * lots);
-    Answer one = peer.ask(recall("DOOR", "SN-7"));
+    Answer one = peer().ask(recall("DOOR", "SN-7"));
     assertThat(one.rows()).hasSize(1);
     assertThat(one.requireComplete().stats().factsRead()).isLessThan(lots);
   }

@@ -1,5 +1,7 @@
 package org.peerlog.supply.trace;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,16 +42,6 @@ final class World {
       inputs.values().forEach(input -> all.addAll(input.withAllInside()));
       return all;
     }
-
-    @Override
-    public boolean equals(Object other) {
-      return this == other;
-    }
-
-    @Override
-    public int hashCode() {
-      return name.hashCode();
-    }
   }
 
   final Random random;
@@ -69,7 +61,6 @@ final class World {
   World(long seed) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     tracing = Tracing.values()[(int) (seed % 3)];
-    MEMBERS.forEach(member -> offers.put(member, new ArrayList<>()));
     for (String member : MEMBERS.reversed()) {
       List<Line> stock = new ArrayList<>();
       for (int i = 0; i < 3; i++) {
@@ -79,17 +70,16 @@ final class World {
         }
       }
       // Its catalogue has all that it buys, so that it may pass any of that on.
-      List<Line> bought =
-          offers.get(member).stream().filter(line -> isMaterial(line.part)).toList();
+      List<Line> bought = offersTo(member).stream().filter(line -> isMaterial(line.part)).toList();
       stock.addAll(bought.isEmpty() ? List.of() : List.of(any(bought)));
       kits.add(part("KIT", member, member));
       bills.put(kits.getLast(), List.copyOf(stock));
-      offers.get(member).addAll(stock);
+      offersTo(member).addAll(stock);
       List<Part> made = new ArrayList<>();
       for (int i = 0; i < 4; i++) {
         made.add(part("A", member, member));
         bills.put(made.getLast(), newBill(member, made.getLast()));
-        offers.get(member).add(new Line(made.getLast(), member));
+        offersTo(member).add(new Line(made.getLast(), member));
       }
       for (String customer : MEMBERS.subList(0, MEMBERS.indexOf(member))) {
         stock.forEach(line -> offer(customer, new Line(line.part, member)));
@@ -103,9 +93,13 @@ final class World {
     }
   }
 
+  private List<Line> offersTo(String member) {
+    return offers.computeIfAbsent(member, _ -> new ArrayList<>());
+  }
+
   /** A member buys each part from one seller. */
   private void offer(String customer, Line line) {
-    List<Line> its = offers.get(customer);
+    List<Line> its = offersTo(customer);
     if (its.stream().noneMatch(other -> other.part.equals(line.part)) && chance(0.6)) {
       its.add(line);
     }
@@ -123,7 +117,7 @@ final class World {
   /** Some are long, and none has an assembly that came later than its own. */
   private List<Line> newBill(String member, Part assembly) {
     List<Line> usable =
-        offers.get(member).stream().takeWhile(line -> !line.part.equals(assembly)).toList();
+        offersTo(member).stream().takeWhile(line -> !line.part.equals(assembly)).toList();
     Set<Line> bill = new LinkedHashSet<>(List.of(any(usable), any(usable), usable.getLast()));
     for (int i = chance(0.25) ? 20 : 0; i > 0; i--) {
       String number = "RIVET-%s-%02d".formatted(member, i);
@@ -137,7 +131,7 @@ final class World {
   }
 
   List<Line> kitOf(String member) {
-    return bills.get(kits.stream().filter(kit -> kit.maker.equals(member)).findAny().orElseThrow());
+    return requireNonNull(bills.get(kits.get(MEMBERS.reversed().indexOf(member))));
   }
 
   /** Some bills change before each night but the first. */

@@ -52,7 +52,7 @@ class WorldTracesTest {
   private final List<Recall> recalls = new ArrayList<>();
   private final Set<Part> withLead = new HashSet<>();
   private final Set<Part> silent = new HashSet<>();
-  private World world;
+  private World world = new World(0);
 
   private record Fact(String table, List<String> row) {}
 
@@ -86,7 +86,6 @@ class WorldTracesTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void whatHoldsARecalledLotOrLeadIsAFinding(long seed) throws IOException {
-    MEMBERS.forEach(member -> records.put(member, new LinkedHashSet<>()));
     saveAll();
     world = new World(seed);
     for (int night = 0; night < 4; night++) {
@@ -313,19 +312,23 @@ class WorldTracesTest {
     return new Fact(table, List.of(row));
   }
 
+  private Set<Fact> recordsOf(String member) {
+    return records.computeIfAbsent(member, _ -> new LinkedHashSet<>());
+  }
+
   private void add(String member, String table, String... row) {
-    records.get(member).add(fact(table, row));
+    recordsOf(member).add(fact(table, row));
   }
 
   /** Returns whether the member's node took it. */
   private boolean offer(String member, Fact fact) throws IOException {
-    records.get(member).add(fact);
+    recordsOf(member).add(fact);
     try {
       save(member);
       taken++;
       return true;
     } catch (RefusedException _) {
-      records.get(member).remove(fact);
+      recordsOf(member).remove(fact);
       refused++;
       return false;
     }
@@ -339,7 +342,7 @@ class WorldTracesTest {
 
   private void save(String member) throws IOException {
     Set<Fact> before = STORED.getOrDefault(member, Set.of());
-    Set<Fact> now = records.get(member);
+    Set<Fact> now = recordsOf(member);
     if (!before.equals(now)) {
       var changes = now.isEmpty() ? new Changes().allowWithdrawals() : new Changes();
       before.stream()
