@@ -80,10 +80,11 @@ class TraceEdgesTest {
 
   @Test
   void aLotOrPartThatThePeerDoesNotKnowIsAFindingThatSaysSo() throws IOException {
-    peer().write(
-        door(StandardRules.text())
-            .add("lot_input", "DOOR", "SN-0042", "BAR", "mill", "H-8")
-            .add("bom", "DOOR", "ROD", "mill", 1));
+    peer()
+        .write(
+            door(StandardRules.text())
+                .add("lot_input", "DOOR", "SN-0042", "BAR", "mill", "H-8")
+                .add("bom", "DOOR", "ROD", "mill", 1));
     assertThat(rows(recall("DOOR", "sn-0042"))).isEmpty();
     assertThat(rows(recall("DOOR", "SN-42")))
         .anyMatch(row -> row.matches("DOOR unknown .*not this one.*"));
@@ -97,9 +98,10 @@ class TraceEdgesTest {
 
   @Test
   void aLotWithASeparateAccentIsTheSameLot() throws IOException {
-    peer().write(
-        raw(door(StandardRules.text()), "SHIM")
-            .add("notice", "N-2", "SHIM", name, "M\u00C4RZ-7", "cracks", DAY));
+    peer()
+        .write(
+            raw(door(StandardRules.text()), "SHIM")
+                .add("notice", "N-2", "SHIM", name, "M\u00C4RZ-7", "cracks", DAY));
     for (String lot : List.of("MA\u0308RZ-7", "\uFEFFmärz-7")) {
       assertThat(rows(recall("SHIM", lot))).containsExactly("SHIM affected");
     }
@@ -112,11 +114,12 @@ class TraceEdgesTest {
         .decl batch(p: text, l: text, c: text, m: text, w: text).
         lot_input(P, L, C, M, W) :- batch(P, L, C, M, W).
         """;
-    peer().write(
-        door(StandardRules.text() + own)
-            .add("batch", "DOOR", "sn-1", "BAR", "mill", "h-7")
-            .add("batch", "DOOR", "SN-2", "BAR", "mill", "H-7")
-            .add("lot_input", "DOOR", "sn-3", "BAR", "mill", "H-8"));
+    peer()
+        .write(
+            door(StandardRules.text() + own)
+                .add("batch", "DOOR", "sn-1", "BAR", "mill", "h-7")
+                .add("batch", "DOOR", "SN-2", "BAR", "mill", "H-7")
+                .add("lot_input", "DOOR", "sn-3", "BAR", "mill", "H-8"));
     assertThat(rows(Query.ofForm("recalls"))).filteredOn("BAR affected"::equals).hasSize(2);
     assertThat(rows(recall("DOOR", "SN-3"))).isEmpty();
   }
@@ -124,11 +127,12 @@ class TraceEdgesTest {
   @Test
   void aLineThatLeadsToItsOwnPartIsNoBill() throws IOException {
     peer().installRules(StandardRules.text());
-    peer().write(
-        new Changes()
-            .add("part", "BOX")
-            .add("outside", "Gearwell")
-            .add("bom", "BOX", "BOX", "Gearwell", 1));
+    peer()
+        .write(
+            new Changes()
+                .add("part", "BOX")
+                .add("outside", "Gearwell")
+                .add("bom", "BOX", "BOX", "Gearwell", 1));
     assertThat(rows(recall("BOX", "*")))
         .isNotEmpty()
         .allMatch(row -> row.contains("unknown no bill"));
@@ -136,32 +140,36 @@ class TraceEdgesTest {
 
   @Test
   void aReplacedLineStaysInEarlierLotsAloneAndOutlivesItsPartsRows() throws IOException {
-    peer().write(
-        door(StandardRules.text())
-            .add("outside", "Stickwell")
-            .add("raw", "TAPE")
-            .add("bom", "DOOR", "TAPE", "Stickwell", 1)
-            .add("shipment", "DOOR", "S-1", "Air", DAY));
-    peer().write(
-        new Changes()
-            .remove("bom", "DOOR", "BAR", "mill", 1)
-            .remove("bom", "DOOR", "TAPE", "Stickwell", 1)
-            .remove("raw", "TAPE")
-            .remove("outside", "Stickwell")
-            .add("bom", "DOOR", "ROD", "mill", 1));
-    peer().write(
-        new Changes()
-            .add("shipment", "DOOR", "S-2", "Air", DAY)
-            .add("shipment", "DOOR", "s-1", "Jet", DAY));
+    peer()
+        .write(
+            door(StandardRules.text())
+                .add("outside", "Stickwell")
+                .add("raw", "TAPE")
+                .add("bom", "DOOR", "TAPE", "Stickwell", 1)
+                .add("shipment", "DOOR", "S-1", "Air", DAY));
+    peer()
+        .write(
+            new Changes()
+                .remove("bom", "DOOR", "BAR", "mill", 1)
+                .remove("bom", "DOOR", "TAPE", "Stickwell", 1)
+                .remove("raw", "TAPE")
+                .remove("outside", "Stickwell")
+                .add("bom", "DOOR", "ROD", "mill", 1));
+    peer()
+        .write(
+            new Changes()
+                .add("shipment", "DOOR", "S-2", "Air", DAY)
+                .add("shipment", "DOOR", "s-1", "Jet", DAY));
     assertThat(rows(recall("DOOR", "S-1"))).hasSize(2).containsOnly("BAR possibly affected");
     assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
     assertThat(rows(recall("DOOR", "*"))).isEmpty();
 
-    peer().write(
-        new Changes()
-            .allowWithdrawals()
-            .remove("shipment", "DOOR", "S-1", "Air", DAY)
-            .remove("shipment", "DOOR", "s-1", "Jet", DAY));
+    peer()
+        .write(
+            new Changes()
+                .allowWithdrawals()
+                .remove("shipment", "DOOR", "S-1", "Air", DAY)
+                .remove("shipment", "DOOR", "s-1", "Jet", DAY));
     peer().write(new Changes().add("shipment", "DOOR", "S-1", "Air", DAY));
     assertThat(rows(recall("DOOR", "S-1")))
         .as("a lot that was withdrawn and loaded anew")
@@ -186,12 +194,13 @@ class TraceEdgesTest {
 
   @Test
   void thePartStarHasNoDeclarations() throws IOException {
-    peer().write(
-        door(StandardRules.text())
-            .add("outside", "Quiet")
-            .add("raw", "COAT")
-            .add("bom", "DOOR", "COAT", "Quiet", 1)
-            .add("declaration", "*", "Quiet", "origin", "CN", FAR, ""));
+    peer()
+        .write(
+            door(StandardRules.text())
+                .add("outside", "Quiet")
+                .add("raw", "COAT")
+                .add("bom", "DOOR", "COAT", "Quiet", 1)
+                .add("declaration", "*", "Quiet", "origin", "CN", FAR, ""));
     String ask = "?- form__declaration@\"" + name + "\"(\"%s\", \"ORIGIN\", M, _, V, _).";
     assertThat(cluster.owner("mill").ask(ask.replace("%s", "COAT")).rows()).isNotEmpty();
     assertThat(cluster.owner("mill").ask(ask.replace("%s", "*")).rows()).isEmpty();
