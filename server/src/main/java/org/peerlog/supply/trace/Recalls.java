@@ -51,13 +51,6 @@ public final class Recalls extends Trace {
           form_lot(P, L, M), form__lot@M(P, Kind, V1, V2, V3, V4, V5, V6, L).
       form_row(4, Id, P, M, K, Kind, "", "", "", "", "") :- own_notice(Id, P, M, K, Kind).
       form_lot(P, L, M) :- form_key(A, K), Self = self, form__lots@Self(A, K, P, L, M).
-      form_key(P, K) :- form_start(P, L, _, _), K = concat(" ", upper(trim(L))).
-      """;
-  private static final String ALL_STARTS =
-      """
-      form_start(P, L, Customer, 1) :- shipped(P, L, Customer).
-      form_start(P, L, "", 0) :- catalogue(P, product), own_lot(P, L).
-      form_start(P, "*", "", 0) :- catalogue(P, product), not shipped(P, _, _).
       """;
 
   private static final Row NAMES_A_SOURCE = Row.of(Value.of(TraceRules.GROUP));
@@ -78,22 +71,32 @@ public final class Recalls extends Trace {
 
   /** From each lot that the asked peer has shipped or made. */
   public static String query() {
-    return WALK + START_RULES + ALL_STARTS + GOAL;
+    return WALK
+        + MAKERS_RULE
+        + startRules("shipped(P, L, Customer)", /* isShipped= */ true)
+        + startRules(
+            "catalogue(P, product), own_lot(P, L), Customer = \"\"", /* isShipped= */ false)
+        + startRules(
+            "catalogue(P, product), not shipped(P, _, _), L = \"*\", Customer = \"\"",
+            /* isShipped= */ false)
+        + GOAL;
   }
 
   public static String query(Value part, Value lot) {
     String named = constant(part) + ", " + constant(folded(lot));
     String start =
-        """
-        form_start(%1$s, %2$s, "", 0).
-        form_start(%1$s, L, Customer, 1) :- Self = self, form__shipped@Self(%3$s, L, Customer).
-        """
-            .formatted(constant(part), constant(lot), named);
+        startRules(
+                "P = %s, L = %s, Customer = \"\"".formatted(constant(part), constant(lot)),
+                /* isShipped= */ false)
+            + startRules(
+                "P = %s, Self = self, form__shipped@Self(%s, L, Customer)"
+                    .formatted(constant(part), named),
+                /* isShipped= */ true);
     String unrecorded =
         doubtRule(
             "you record lots of this part, but not this one; check its number",
             "form__is_unrecorded@Self(%s)".formatted(named));
-    return WALK + START_RULES + start + unrecorded + foreignPartRule(part) + GOAL;
+    return WALK + MAKERS_RULE + start + unrecorded + foreignPartRule(part) + GOAL;
   }
 
   @Override

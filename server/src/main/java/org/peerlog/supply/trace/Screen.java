@@ -81,20 +81,22 @@ public final class Screen extends Trace {
    */
   public static String query(Value topic, @Nullable Value part) {
     String starts =
-        part == null
-            ? "form_start(P, \"*\", \"\", 0) :- catalogue(P, product).\n"
-            : "form_start(%s, \"*\", \"\", 0).\n".formatted(constant(part)) + foreignPartRule(part);
+        startRules(
+                (part == null ? "catalogue(P, product)" : "P = " + constant(part))
+                    + ", L = \"*\", Customer = \"\"",
+                /* isShipped= */ false)
+            + (part == null ? "" : foreignPartRule(part));
     String walk =
         """
         form_row(0, P, M, "", "", "", "", "", "", "", "") :- form_part(P, M).
         form_row(1, P, M, "*", Kind, V1, V2, V3, V4, V5, V6) :-
             form_part(P, M), form__declared@M(P, Kind, V1, V2, V3, V4, V5, V6, %1$s).
         form_row(4, T, K, List, "", "", "", "", "", "", "") :- restricts(T, K, List).
-        form_part(P, M) :- form_start(A, _, _, _), Self = self, form__parts@Self(A, P, M).
-        form_part(P, self) :- form_start(P, _, _, _).
+        form_part(P, M) :- form_start(A), Self = self, form__parts@Self(A, P, M).
+        form_part(P, self) :- form_start(P).
         """
             .formatted(constant(TraceRules.keyOf(topic)));
-    return walk + START_RULES + starts + GOAL;
+    return walk + MAKERS_RULE + starts + GOAL;
   }
 
   @Override

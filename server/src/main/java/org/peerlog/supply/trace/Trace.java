@@ -41,13 +41,10 @@ public abstract sealed class Trace permits Recalls, Screen {
   static final Text FINDING = Value.of("finding");
   static final String GOAL = "?- form_row(Tag, Part, Maker, Lot, Kind, C1, C2, C3, C4, C5, C6).";
 
-  /** They give the starts. One that the asked peer only buys is its non-members' part. */
-  static final String START_RULES =
+  /** One that the asked peer only buys is its non-members' part. */
+  static final String MAKERS_RULE =
       """
-      form_row(3, P, S, "", "", "", "", "", "", "", "") :-
-          form_start(P, _, _, _), Self = self, form__start_maker@Self(P, S).
-      form_row(2, P, K, L, Customer, IsShipped, "", "", "", "", "") :-
-          form_start(P, L, Customer, IsShipped), K = upper(trim(L)).
+      form_row(3, P, S, "", "", "", "", "", "", "", "") :- form_start(P), Self = self, form__start_maker@Self(P, S).
       """;
 
   /**
@@ -143,6 +140,21 @@ public abstract sealed class Trace permits Recalls, Screen {
       case DOUBT -> doubt = (Text) row.columns(1, 1).reader().getValue();
       default -> addOwn(row.columns(1, 5));
     }
+  }
+
+  /**
+   * The rules for one kind of start. Each has the body itself, since a table of a million starts
+   * would be filled anew for each.
+   *
+   * @param body binds {@code P}, {@code L} and {@code Customer}
+   */
+  static String startRules(String body, boolean isShipped) {
+    return """
+    form_row(2, P, K, L, Customer, %2$d, "", "", "", "", "") :- %1$s, K = upper(trim(L)).
+    form_start(P) :- %1$s.
+    form_key(P, K) :- %1$s, K = concat(" ", upper(trim(L))).
+    """
+        .formatted(body, isShipped ? 1 : 0);
   }
 
   /** A rule by which the one start is a finding if the atom holds. */
