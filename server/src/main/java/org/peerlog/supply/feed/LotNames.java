@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.value.Folding;
 import org.peerlog.datalog.value.Value;
 
 /**
@@ -57,7 +58,7 @@ public final class LotNames {
   }
 
   public static @Nullable Doubt doubt(String lot) {
-    String text = Identifiers.visible(lot);
+    String text = shown(lot);
     if (text.isEmpty() || text.equals("*") || isPlain(text)) {
       return null;
     }
@@ -72,13 +73,18 @@ public final class LotNames {
         : null;
   }
 
+  /** As it is compared, so that all the ways of writing one key get one verdict. */
+  private static String shown(String text) {
+    return isPlain(text) ? text : Folding.keyOf(text);
+  }
+
   private static boolean isPlain(String text) {
     return text.length() <= 64 && PLAIN.matcher(text).matches();
   }
 
   /** What is wrong with a topic or a value and how to mend it, to follow the column's name. */
   public static @Nullable String problemOfValue(String value) {
-    String text = Identifiers.visible(value);
+    String text = shown(value);
     String problem = null;
     if (text.equals("*")) {
       problem = "does not stand for any here, and would match nothing; give each a row of its own";
@@ -89,7 +95,7 @@ public final class LotNames {
           "is a number that a spreadsheet has turned into a date; export the file again, with that"
               + " column as text";
     }
-    return problem == null ? damage(text) : '"' + text + "\" " + problem;
+    return problem == null ? damage(value) : '"' + value + "\" " + problem;
   }
 
   public static boolean isDash(String value) {

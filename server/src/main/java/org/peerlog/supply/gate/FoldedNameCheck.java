@@ -75,16 +75,18 @@ record FoldedNameCheck(TraceTable table) implements GateCheck {
                 new Habit(part, doubt), habit -> isUsual(write.before, habit));
     return isUsual
         ? null
-        : "\"%s\" %s; %s"
-            .formatted(
-                text,
-                doubt.words,
-                doubt == Doubt.SEVERAL
-                    ? "give each lot a row of its own"
-                    : table == TraceTable.LOT_INPUT && column == 1
-                        ? "write the lot's number"
-                        : "write the lot's number, or * for any lot, as blank = [\"%s\"] with defaults.%s = \"*\" in the mapping file does"
-                            .formatted(text, column == 4 ? "input_lot" : "lot"));
+        : "\"%s\" %s; %s".formatted(text, doubt.words, advice(doubt, text, column));
+  }
+
+  private String advice(Doubt doubt, String text, int column) {
+    if (doubt == Doubt.SEVERAL) {
+      return "give each lot a row of its own";
+    }
+    if (table == TraceTable.LOT_INPUT && column == 1) {
+      return "write the lot's number";
+    }
+    return "write the lot's number, or * for any lot, as this does in the mapping file: %s { blank = [\"%s\"], defaults.%s = \"*\" }"
+        .formatted(table.relation, text, column == 4 ? "input_lot" : "lot");
   }
 
   private static boolean isUsual(PeerState peer, Habit habit) {

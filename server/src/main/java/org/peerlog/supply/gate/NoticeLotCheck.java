@@ -165,7 +165,7 @@ final class NoticeLotCheck implements GateCheck {
       }
       notes.problem(
           notice.origin() == null ? write.originOf(part, SHIPMENT, LOT_INPUT) : notice.origin(),
-          ("the notice %s names the lot \"%s\", so it misses your lot \"%s\" of %s; %s")
+          "the notice %s names the lot \"%s\", so it misses your lot \"%s\" of %s; %s"
               .formatted(
                   write.quote(notice.row()[0], notice.origin()),
                   write.quote(notice.row()[3], notice.origin()),

@@ -28,7 +28,8 @@ record TraceRowCheck(TraceTable table) implements GateCheck {
             && text.length() == 1
             && TraceTable.keyOf(row[column]).equals(TraceTable.ANY)) {
           notes.problem(
-              rows, "lot is *, but inputs belong to one lot; leave out what is not traced");
+              rows,
+              "lot is *, but inputs belong to one lot; what is in every lot belongs in the bill");
         }
       }
     }

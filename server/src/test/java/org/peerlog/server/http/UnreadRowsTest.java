@@ -130,7 +130,8 @@ class UnreadRowsTest {
         "shipment,LATCH-01,H-77,Air,@-1 shipment,OLD-HATCH,7,Air,@-900",
         "-shipment,DOOR,S-1,Air,@-9 shipment,DOOR,s-1,Air,@-9",
         "coming_line,DOOR,GLUE,Alder,@30 declaration,GLUE,Alder,svhc,none,@90,x",
-        "restricted,svhc,7789-06-2,ours restricted,svhc,-,ours restricted,svhc,lead~free,ours"
+        "restricted,svhc,7789-06-2,ours restricted,svhc,-,ours restricted,svhc,lead~free,ours",
+        "restricted,svhc,lead\u00a0free,ours"
       })
   void anHonestWriteIsTaken(String change) throws Exception {
     TestApi.Reply reply = write(change);
