@@ -29,7 +29,7 @@ export function uploadView(client) {
   const allowRemovals = h("input", { type: "checkbox" });
   const removals = h("label.check", { hidden: true }, allowRemovals, "These removals are meant");
   const allowWithdrawals = h("input", { type: "checkbox" });
-  const withdrawals = h("label.check", { hidden: true }, allowWithdrawals, "These revocations are withdrawn");
+  const withdrawals = h("label.check", { hidden: true }, allowWithdrawals, "These rows are withdrawn");
   /** @type {Report | undefined} the dry run that Save would carry out */
   let shown;
   const saveButton = button("Save", () => upload(false), { class: "primary", disabled: true });
@@ -177,7 +177,7 @@ function failure(error, isDryRun) {
     return notice(
       "bad",
       "Nothing was changed.",
-      "A revocation would be lifted: see below. If that is meant, tick “These revocations are withdrawn”, and repeat the dry run.",
+      "Stored rows would stop counting, which could hide a finding: see below. If the files have only new rows, choose Load to keep the stored ones. If those are really withdrawn, tick “These rows are withdrawn”, and repeat the dry run.",
     );
   }
   if (error instanceof Refusal && error.status === 409 && !isDryRun) {

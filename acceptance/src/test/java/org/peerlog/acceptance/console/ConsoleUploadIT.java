@@ -102,6 +102,18 @@ class ConsoleUploadIT extends ConsoleFixture {
   }
 
   @Test
+  void aFileOfOnlyNewShipmentsIsToldWhichRowsWouldGoAndHowToKeepThem() throws IOException {
+    Path file = file("shipment.csv", "part,lot,customer,day\nK-7731,SN-900,Air,2026-01-01\n");
+    choose("CSV files", file);
+    console.button("Dry run").click();
+    assertThat(console.find(".upload-report")).containsText("choose Load to keep");
+    assertThat(console.find(".upload-report")).containsText("2 rows of shipment");
+    assertThat(console.find(".upload-report")).not().containsText("revocation");
+    dryRunOfLoad(file);
+    assertThat(console.find(".upload-report")).containsText("1 row added");
+  }
+
+  @Test
   void aFileThatWasEditedSinceItWasChosenIsNamed() throws IOException {
     Path file = file("outside.csv", "supplier\nAlpha\n");
     dryRunOfLoad(file);

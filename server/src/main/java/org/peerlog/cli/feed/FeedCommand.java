@@ -72,7 +72,7 @@ abstract class FeedCommand implements Callable<Integer> {
   @Option(
       names = "--allow-withdrawals",
       order = 8,
-      description = "Go ahead even if a revocation that still counts would be dropped or lifted.")
+      description = "Go ahead even if a revocation, a notice or the like would stop counting.")
   boolean allowsWithdrawals;
 
   @Option(
