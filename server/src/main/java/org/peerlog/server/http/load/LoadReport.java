@@ -9,6 +9,7 @@ import java.util.List;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Comparison;
+import org.peerlog.peer.store.load.Origin;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.format.JsonValues;
@@ -77,6 +78,10 @@ final class LoadReport {
 
   private void sample(ArrayNode sample, RowCursor rows) {
     while (sample.size() < SAMPLE_ROWS && sampleBytes < SAMPLE_BYTES && rows.next()) {
+      if (!request.maySeeStoredValues()
+          && !(rows.origin() instanceof Origin sent && sent.line() > 0)) {
+        continue; // A merge has made it of stored rows.
+      }
       Value[] row = rows.row();
       sampleBytes += (long) VALUE_BYTES * row.length + SizeLimits.textBytes(row, row.length);
       ArrayNode cells = sample.addArray();
