@@ -8,7 +8,7 @@ A document replaced its product's bill whatever it was. An older version, or an 
 
 The first proposal was to keep `serialNumber` and `version`. That is not enough: SPDX has neither, and a generator may give each export a new serial number, or always version 1.
 So versions decide where they differ under one serial number, and otherwise times do. A document that gives neither leaves the record as it is.
-A time that can't be parsed counts as none, since to refuse a sound bill for it would help nobody. `--force` sets the record back, which is also the way out after a wrong clock.
+A time that can't be parsed counts as none. That let an earlier file return ([B3205](bugs/B3205-earlier-document-with-no-time-returns.md)), so such a document now needs `--force` over one that had a time, or if it was imported before. `--force` sets the record back, which is also the way out after a wrong clock.
 
 The record is two more statements in `imported`, saved with the bill. A table of its own would have needed new rules at every peer first.
 They have the files as their source, as other marks do, because the rules take a row whose source is the number itself to mean that the product has a document. They go when the product leaves `part`.

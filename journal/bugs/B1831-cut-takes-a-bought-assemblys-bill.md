@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P210, P158
-- Tests: SyncCommandTest, caveats/export_cut_short.py
+- Tests: SyncCommandTest
 
 ## How it showed
 

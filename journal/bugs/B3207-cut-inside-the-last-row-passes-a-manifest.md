@@ -1,10 +1,8 @@
 # B3207: a cut inside the last row passes a manifest
 
-- Status: open
+- Status: mended
 - Promises: P252, P157
-- Tests: files/cut_inside_the_last_row_passes_a_manifest.py
-- Kind: answer
-- Symptom: A cut inside the last row passes a manifest.
+- Tests: CutFilesTest, files/cut_inside_the_last_row_passes_a_manifest.py
 
 ## How it showed
 
@@ -12,3 +10,7 @@ An independent reading of what the journal, documents and tests admitted found i
 
 - Steps: the last line's 120 is cut to 12. The count fits, a changed quantity is no removal, and the total is 12.
 - Cause: `ShortBillCheck` objects to an unended file only if a bill loses lines. Fix: also object if the unended last field is the start of the stored one.
+
+## How it was mended
+
+`CutFieldCheck` refuses a file of any standard table that ends with no line break in a row that is just the start of a stored one. See [the design](../lost-tails.md).

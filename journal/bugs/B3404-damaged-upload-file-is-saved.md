@@ -1,11 +1,8 @@
 # B3404: a damaged temporary file of `POST /files` is saved as facts
 
-- Status: open
+- Status: mended
 - Promises: P10, P1
-- Tests: writes/damaged_upload_file_is_saved.py
-- Kind: loss
-- Symptom: If the primary's disk changes a bit of a file that was sent to `POST /files`, before the node has read it back, the upload gets 200, and both copies keep the changed row in place of the one that was sent.
-- Workaround: Use `peerlog sync` or `POST /load`, whose temporary file has checksums.
+- Tests: BlockChecksumsTest, writes/damaged_upload_file_is_saved.py
 
 ## How it showed
 
@@ -21,3 +18,7 @@ It takes a disk fault during the upload, and in practice a file that has left th
 ## A possible fix
 
 Keep a checksum of each part, or of its blocks, as it arrives. Check it in each pass that reads the part, and give 503 if it differs.
+
+## How it was mended
+
+`BlockChecksums` keeps a CRC32C of each 64 KiB of a part in memory, and every pass checks a block before it gives out a byte of it. Damage gives 503, and nothing is saved. The mapping file is read so too, and so is the command's copy of its standard input.

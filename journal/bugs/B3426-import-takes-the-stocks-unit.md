@@ -1,11 +1,8 @@
 # B3426: an import takes the stock's unit for the line's, even if told to ignore it
 
-- Status: open
+- Status: mended
 - Promises: P75, P169, P370, P173
-- Tests: writes/import_takes_the_stocks_unit.py
-- Kind: answer
-- Symptom: If a CycloneDX component has `erp:unit` and also `erp:stock:uom`, its quantity is saved in the stock's unit, and 2 kg and 500 g make a total of 502. `--ignore-property` does not stop any property that looks like a unit from being read.
-- Workaround: Take all such properties but the quantity's own out of the document.
+- Tests: PropertyContractTest, writes/import_takes_the_stocks_unit.py
 
 ## How it showed
 
@@ -24,3 +21,7 @@ Once each, `erp:voltage:unit`, `erp:capacitance:unit` and `erp:business:unit` we
 ## A possible fix
 
 Honour `--ignore-property` for units. Read a unit unasked only under the prefixes that `OF_A_LINE` takes for a quantity, and let every other be accounted for like any property. Refuse two that are read and disagree.
+
+## How it was mended
+
+A property is read as a unit only beside a line's quantity, or in a namespace of one word, and never if `--ignore-property` names it. Any other must be accounted for, and two that are read and disagree are refused.

@@ -1,11 +1,8 @@
 # B610: an export that was cut short makes a failing product pass
 
-- Status: open
+- Status: mended
 - Promises: P210, P158
-- Tests: files/file_loses_just_its_last_line.py
-- Kind: false-pass
-- Symptom: With no manifest, a bill's file that was cut short is taken for a removal, and a failing product can then pass.
-- Workaround: Name a manifest or a closing line in the mapping.
+- Tests: CutFilesTest, RowCountsTest, FileUploadTest, caveats/export_cut_short.py, files/file_loses_just_its_last_line.py
 
 ## How it showed
 
@@ -39,3 +36,7 @@ With neither, the cut still passes. No fix can exist for that, and docs/limits.m
 ## Opened again
 
 The manifest is optional, so the default feed was not mended: see B3206. `RowCountsTest`, `FileUploadTest` and `caveats/export_cut_short.py` hold the manifest.
+
+## How it was mended
+
+With no manifest, a cut is now known by the lost last line of the night before. See [the design](../lost-tails.md). A cut that takes only new lines still needs the exporter's count, since the node has never seen them.

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.supply.feed.csv.FeedFiles;
 import org.peerlog.supply.feed.csv.Input;
+import org.peerlog.supply.feed.text.BlockChecksums;
 
 /** The files on a command line. A pipe can be read only once, so it is copied first. */
 final class LocalFiles {
@@ -54,10 +55,11 @@ final class LocalFiles {
   private static Input copy(String name, InputStream in) throws IOException {
     Path copy = Files.createTempFile("peerlog-load", null);
     copy.toFile().deleteOnExit();
-    try (OutputStream out = Files.newOutputStream(copy)) {
+    var checksums = new BlockChecksums();
+    try (OutputStream out = checksums.recording(Files.newOutputStream(copy))) {
       in.transferTo(out);
     }
-    return new Input(name, copy);
+    return new Input(name, copy, false, null, checksums);
   }
 
   private static boolean isStandardInput(Path file) {

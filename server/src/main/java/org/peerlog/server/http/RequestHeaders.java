@@ -1,8 +1,11 @@
 package org.peerlog.server.http;
 
+import static org.peerlog.server.http.exchange.BodyHeaders.hasOtherThan;
+
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
+import org.peerlog.server.http.exchange.BodyHeaders;
 import org.peerlog.server.http.exchange.Refusal;
 
 /**
@@ -25,12 +28,7 @@ final class RequestHeaders {
     if (method.equals(HttpMethod.GET)) {
       return;
     }
-    if (headers.contains(HttpHeaders.CONTENT_RANGE)) {
-      throw Refusal.invalid("a body can't be sent in pieces; send it whole, with no Content-Range");
-    }
-    if (hasOtherThan(headers, HttpHeaders.CONTENT_ENCODING, "identity")) {
-      throw Refusal.compressed();
-    }
+    BodyHeaders.check(headers);
     if (hasOtherThan(headers, HttpHeaders.TRANSFER_ENCODING, "chunked")) {
       throw Refusal.invalid("the only Transfer-Encoding here is chunked");
     }
@@ -42,10 +40,5 @@ final class RequestHeaders {
           "it exists already, so If-None-Match: * does not hold; to write only to a peer that is"
               + " new, give if_version");
     }
-  }
-
-  private static boolean hasOtherThan(MultiMap headers, CharSequence name, String harmless) {
-    return headers.contains(name)
-        && !headers.getAll(name).stream().allMatch(harmless::equalsIgnoreCase);
   }
 }

@@ -1,14 +1,28 @@
 package org.peerlog.supply.bills;
 
 import java.time.Instant;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What a document says of its place among the documents of its product. */
 public record Edition(@Nullable Serial serial, @Nullable Instant created) {
-  static final Edition UNKNOWN = new Edition(null, null);
+  public static final Edition UNKNOWN = new Edition(null, null);
 
   /** The versions of one document share its number. */
   public record Serial(String number, long version) {
+    private static final String OF_BYTES = "crc32c:";
+
+    /** For a file that has neither a number nor a time. It only tells that file from others. */
+    public static Serial ofBytes(byte[] file) {
+      var checksum = new CRC32C();
+      checksum.update(file);
+      return new Serial(OF_BYTES + Long.toHexString(checksum.getValue()), 1);
+    }
+
+    boolean isOfBytes() {
+      return number.startsWith(OF_BYTES);
+    }
+
     @Override
     public String toString() {
       return "version %d of %s".formatted(version, number);
@@ -29,7 +43,8 @@ public record Edition(@Nullable Serial serial, @Nullable Instant created) {
   /** A document that has no number or no time does not make the peer forget the last one. */
   Edition over(Edition earlier) {
     return new Edition(
-        serial == null ? earlier.serial : serial, created == null ? earlier.created : created);
+        serial == null || serial.isOfBytes() ? earlier.serial : serial,
+        created == null ? earlier.created : created);
   }
 
   @Override

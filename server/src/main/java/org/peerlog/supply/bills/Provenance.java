@@ -25,6 +25,8 @@ import org.peerlog.datalog.value.Value;
  *       {@link Edition} of its last document.
  *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS}, {@link #RAW_IN_DOUBT} or {@link
  *       #RAW_BY_FILES}.
+ *   <li>{@code (product, "", "had the documents D…", 0, "")}: see {@link FormerDocuments}.
+ *   <li>{@code ("", "", statement, 0, "")}: {@link #ENDS_A_FILE}.
  * </ul>
  *
  * <p>Under rules that do not declare the relation, every row counts as the files'.
@@ -52,6 +54,12 @@ public final class Provenance {
 
   /** Marks a row of {@code raw} that would be in doubt, if the files had not given it since. */
   public static final String RAW_BY_FILES = "is raw by the files";
+
+  /**
+   * Begins the statement that a file of bills ended with a line. Its name, start and length follow,
+   * and the line.
+   */
+  public static final String ENDS_A_FILE = "is the end of ";
 
   /** One row. Its line has no part if it is not about a line. */
   public record Entry(Line line, String source) {
@@ -82,6 +90,7 @@ public final class Provenance {
   private static final String BOUGHT_FROM = "was bought from ";
   private static final String HAS_VERSION = "has version ";
   private static final String WRITTEN_AT = "was written at ";
+  private static final String HAD_DOCUMENTS = "had the documents ";
   private static final int SOURCE = 4;
   private static final Value NO_PART = Value.of("");
 
@@ -94,7 +103,10 @@ public final class Provenance {
     this.stored = stored;
     this.edits = edits;
     this.isRecorded = isRecorded;
-    this.isEmpty = !isRecorded || stored.isEmpty(RELATION);
+    this.isEmpty =
+        !isRecorded
+            || stored.isEmpty(RELATION)
+            || stored.rows(RELATION).allMatch(row -> row[0].equals(NO_PART));
   }
 
   /** A member may have a relation of that name for something else. */
@@ -184,10 +196,26 @@ public final class Provenance {
     }
   }
 
+  FormerDocuments formerDocumentsOf(String product) {
+    return new FormerDocuments(
+        statementsAfter(HAD_DOCUMENTS, product)
+            .flatMap(rest -> Stream.of(rest.split(" ", -1)))
+            .toList());
+  }
+
+  void setFormerDocuments(String product, FormerDocuments former) {
+    statementsAfter(HAD_DOCUMENTS, product)
+        .forEach(rest -> set(product, HAD_DOCUMENTS + rest, FILES, false));
+    if (!former.digests().isEmpty()) {
+      set(product, HAD_DOCUMENTS + String.join(" ", former.digests()), FILES, true);
+    }
+  }
+
   /** Of a product that is retired. */
   public void forgetDocument(String product) {
     retract(product, HAS_STATEMENTS);
     setEdition(product, Edition.UNKNOWN);
+    setFormerDocuments(product, new FormerDocuments(List.of()));
   }
 
   void setFormerSupplier(String number, String supplier, boolean isOne) {

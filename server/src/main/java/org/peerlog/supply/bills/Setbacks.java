@@ -14,8 +14,8 @@ import org.peerlog.supply.bills.Import.Product;
 import org.peerlog.supply.bills.Provenance.Entry;
 
 /**
- * Objects to a document that looks like a mistake beside the one that it replaces: it is older, or
- * much shorter. Either could take away the very line that makes an audit fail.
+ * Objects to a document that looks like a mistake beside the one that it replaces: it is or may be
+ * older, or is much shorter. Either could take away the very line that makes an audit fail.
  */
 final class Setbacks {
   private static final int ENTRY_BYTES = 128;
@@ -36,6 +36,9 @@ final class Setbacks {
   void checkEditions(Remarks remarks) {
     Map<String, Edition> newest = new HashMap<>();
     List<String> older = new ArrayList<>();
+    List<String> ageless = new ArrayList<>();
+    List<String> returning = new ArrayList<>();
+    Map<String, FormerDocuments> documents = new HashMap<>();
     for (Product product : request.products()) {
       Fuel.spend(1, 2 * ENTRY_BYTES);
       Edition given = product.edition();
@@ -43,6 +46,15 @@ final class Setbacks {
       if (given.isOlderThan(last)) {
         older.add("%s (%s, after %s)".formatted(product.id(), given, remarks.quote(last)));
       }
+      FormerDocuments former = provenance.formerDocumentsOf(product.id());
+      if (given.created() == null && !given.isOlderThan(last) && !last.isOlderThan(given)) {
+        if (former.includesBeforeTheLast(product)) {
+          returning.add(product.id());
+        } else if (last.created() != null && !former.endsWithoutATime()) {
+          ageless.add(product.id());
+        }
+      }
+      documents.put(product.id(), former.followedBy(product));
       newest.merge(product.id(), given, (a, b) -> b.isOlderThan(a) ? a.over(b) : b.over(a));
     }
     newest.forEach(
@@ -50,6 +62,15 @@ final class Setbacks {
     remarks.object(
         "These products' documents are older than those imported before: %s. Import the latest.",
         older);
+    documents.forEach(provenance::setFormerDocuments);
+    remarks.object(
+        "These products' documents were imported before, and others have followed them: %s. Import"
+            + " the latest.",
+        returning);
+    remarks.object(
+        "These products' documents have no time in the form 2026-01-31T12:00:00Z, so they may be"
+            + " older than those imported before: %s. Give them one.",
+        ageless);
   }
 
   void checkLengths(Remarks remarks) {

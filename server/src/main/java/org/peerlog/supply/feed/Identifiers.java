@@ -118,7 +118,7 @@ public final class Identifiers {
   /** As {@link #problem(Text)}. */
   public static @Nullable String problem(String name) {
     if (name.codePoints().allMatch(Identifiers::isInvisible)) {
-      return "is blank; fill it in, or leave such lines out with skip in the mapping file";
+      return "is blank; fill it in, also on a line that goes with the one above";
     }
     String problem = null;
     if (isInvisible(name.codePointAt(0)) || isInvisible(name.codePointBefore(name.length()))) {

@@ -108,6 +108,10 @@ public final class LoadNotes {
     warning(at.origin(), message);
   }
 
+  @Nullable String needs() {
+    return needs;
+  }
+
   /** Names the parameter that would let a problem pass. */
   public void needs(String parameter) {
     needs = parameter;

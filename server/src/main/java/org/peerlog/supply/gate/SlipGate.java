@@ -27,6 +27,8 @@ public final class SlipGate {
       List.of(
           new TitleCheck(),
           new ShortBillCheck(),
+          new CutFieldCheck(),
+          new LostTailCheck(),
           new ShortProductListCheck(),
           new WithdrawalCheck(),
           new UnitCheck(),

@@ -278,7 +278,7 @@ final class CycloneDxDocument {
         company == null && (node.has("manufacturer") || node.has("supplier")),
         list(node, "externalReferences").anyMatch(link -> "bom".equals(text(link, "type"))),
         contract.quantity(properties),
-        PropertyContract.unit(place, properties),
+        contract.unit(place, properties),
         partsIn(node));
   }
 

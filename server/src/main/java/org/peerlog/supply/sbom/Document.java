@@ -89,6 +89,20 @@ record Document(
   record Completeness(
       Set<String> complete, Set<String> doubted, boolean hasGeneralDoubt, boolean mayBeAnExcerpt) {}
 
+  Document with(Edition other) {
+    return new Document(
+        name,
+        other,
+        product,
+        author,
+        seller,
+        components,
+        dependencies,
+        excluded,
+        listedWhole,
+        completeness);
+  }
+
   /** A time with no zone is in UTC. A bill is sound whatever its date, so a bad one is none. */
   static @Nullable Instant time(@Nullable String text) {
     try {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import org.peerlog.supply.bills.Edition;
 import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
 
@@ -26,6 +27,13 @@ final class Documents {
   private Documents() {}
 
   static Document read(String name, byte[] bytes, PropertyContract contract) {
+    Document document = parse(name, bytes, contract);
+    return document.edition().equals(Edition.UNKNOWN)
+        ? document.with(new Edition(Edition.Serial.ofBytes(bytes), null))
+        : document;
+  }
+
+  private static Document parse(String name, byte[] bytes, PropertyContract contract) {
     int start = 0;
     while (start < bytes.length && (bytes[start] <= ' ')) {
       start++; // White space, or a byte that is no ASCII character.

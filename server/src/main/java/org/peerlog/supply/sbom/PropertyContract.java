@@ -126,17 +126,15 @@ public final class PropertyContract {
   }
 
   /** CycloneDX has no field for it, so tools use a property of their own, like {@code erp:uom}. */
-  static String unit(String place, List<Property> properties) {
-    List<Property> candidates = properties.stream().filter(each -> isUnit(each.name)).toList();
+  String unit(String place, List<Property> properties) {
     List<String> units =
-        UnitNames.candidates(candidates.stream().map(each -> localName(each.name)).toList())
-            .stream()
-            .map(index -> candidates.get(index).value)
-            .filter(unit -> !unit.isEmpty())
+        properties.stream()
+            .filter(each -> isUnit(each.name) && !each.value.isEmpty())
+            .map(Property::value)
             .toList();
     if (units.stream().map(UnitNames::canonical).distinct().count() > 1) {
       throw new BadDocumentException(
-          "%s has properties that give the units %s; leave only that of its quantity"
+          "%s has properties that give the units %s; name all but that of its quantity with --ignore-property"
               .formatted(place, String.join(" and ", units)));
     }
     return units.isEmpty() ? "" : units.getFirst();
@@ -154,8 +152,19 @@ public final class PropertyContract {
     return quantities.stream().anyMatch(name::equalsIgnoreCase);
   }
 
-  private static boolean isUnit(String name) {
-    return !OF_ANOTHER_MEASURE.test(name)
+  /**
+   * Only beside a line's quantity, or in a namespace of one word. {@code erp:stock:uom} is neither.
+   */
+  private boolean isUnit(String name) {
+    String namespace = name.substring(0, name.lastIndexOf(':') + 1);
+    boolean isOfALine =
+        OF_A_LINE.test(namespace + "quantity")
+            || quantities.stream()
+                .anyMatch(each -> each.equalsIgnoreCase(namespace + localName(each)))
+            || (name.indexOf(':') == name.lastIndexOf(':') && !isInIgnoredNamespace(name));
+    return isOfALine
+        && !isIgnoredByName(name)
+        && !OF_ANOTHER_MEASURE.test(name)
         && !UnitNames.candidates(List.of(localName(name))).isEmpty();
   }
 

@@ -90,7 +90,9 @@ final class SpdxBill {
     for (JsonNode each : json.path("packages")) {
       each.path("hasFiles")
           .forEach(
-              file -> setAside.add(new Link(idOf(each), RelationshipType.CONTAINS, file.asText())));
+              file ->
+                  setAside.add(
+                      new Link(idOf(each), RelationshipType.CONTAINS, ownOrUnknown(file))));
     }
     for (JsonNode each : json.path("snippets")) {
       setAside.add(
@@ -154,6 +156,10 @@ final class SpdxBill {
         new Completeness(Set.of(), doubted, false, false));
   }
 
+  private static String ownOrUnknown(JsonNode id) {
+    return id.asText().startsWith("DocumentRef-") ? SpdxLinks.UNKNOWN : id.asText();
+  }
+
   /** SPDX allows them, but the library can't hold them. */
   private List<Link> takeLinksFromOtherDocuments(ObjectNode json) {
     List<Link> taken = new ArrayList<>();
@@ -169,9 +175,7 @@ final class SpdxBill {
             new Link(
                 SpdxLinks.UNKNOWN,
                 RelationshipType.valueOf(kind),
-                each.path("relatedSpdxElement")
-                    .asText()
-                    .replaceFirst("^DocumentRef-.*", SpdxLinks.UNKNOWN)));
+                ownOrUnknown(each.path("relatedSpdxElement"))));
       } catch (IllegalArgumentException _) {
         throw new BadDocumentException(
             "%s is not valid SPDX: '%s' is no relationship".formatted(name, kind));

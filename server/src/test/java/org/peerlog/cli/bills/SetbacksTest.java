@@ -79,6 +79,24 @@ class SetbacksTest extends ImportFixture {
   }
 
   @Test
+  void aDocumentWithNoReadableTimeNeedsForceOverOneThatHasATime() throws IOException {
+    imports(at(door(2), "2026-06-01T08:00:00Z"));
+    assertThat(refuses(at(door(1), "01/03/2026 08:00"))).contains("no time", "--force");
+    imports(at(door(1), "01/03/2026 08:00"), "--force");
+    imports(at(door(3), "01/07/2026 08:00"));
+    refuses(at(door(2), "2026-05-01T08:00:00Z"));
+  }
+
+  @Test
+  void aFileWithNoTimeDoesNotReturn() throws IOException {
+    imports(door(1));
+    imports(door(2));
+    imports(door(2));
+    assertThat(refuses(door(1))).contains("imported before", "--force");
+    imports(at(door(1), "02/07/2026 08:00"));
+  }
+
+  @Test
   void aRetiredProductStartsAfresh() throws Exception {
     imports(numbered(door(1), 2));
     String all =

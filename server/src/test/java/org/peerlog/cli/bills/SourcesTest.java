@@ -40,7 +40,7 @@ class SourcesTest extends ImportFixture {
     imports(withEmptyGearbox());
     imports(product("DOOR", part("GEARBOX")));
     assertThat(rows("raw")).isEmpty();
-    imports(withEmptyGearbox());
+    imports(withEmptyGearbox(), "--force");
     imports(product("DOOR", pin()));
     imports(product("WING", part("GEARBOX")));
     assertThat(rows("raw")).isEmpty();

@@ -68,6 +68,22 @@ class FileUploadTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Content-Transfer-Encoding: quoted-printable, 415",
+    "content-transfer-encoding: BASE64, 415",
+    "Content-Encoding: gzip, 415",
+    "Content-Range: bytes 0-9/99, 400",
+    "Content-Type: text/csv; charset=UTF-16, 400",
+    "Content-Type: text/csv; charset=ISO-8859-1, 200",
+    "Content-Transfer-Encoding: binary, 200"
+  })
+  void aPartIsTakenOnlyIfItsHeadersLeaveItsBytesAsTheyAre(String header, int status)
+      throws Exception {
+    String part = part("file", "outside.csv", "supplier\nT=C3=BCrk 1\n\n");
+    post("mode=load", part.replaceFirst("\r\n", "\r\n" + header + "\r\n") + END, status);
+  }
+
   @Test
   void aPutThatDropsARevocationNeedsTheFlagToo() throws Exception {
     acme.file("revoked.csv", Workshop.REVOKED + "HINGE,AS9100,2026-05-04\n").run("load").expect(0);

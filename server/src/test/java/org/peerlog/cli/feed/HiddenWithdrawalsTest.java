@@ -99,7 +99,10 @@ class HiddenWithdrawalsTest {
     assertThat(acme.file("bom.csv", bill + "31-DEC-12\n").map(mapping).refusal("sync"))
         .contains("no end");
 
-    acme.file("bom.csv", bill + "31-DEC-2012\n").map(mapping).run("sync").expect(0);
+    acme.file("bom.csv", bill + "31-DEC-2012\n")
+        .map(mapping)
+        .run("sync", "--allow-removals")
+        .expect(0);
     assertThat(acme.bill()).containsExactly("DOOR,HINGE,acme,2");
   }
 

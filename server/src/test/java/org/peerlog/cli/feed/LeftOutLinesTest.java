@@ -99,7 +99,7 @@ class LeftOutLinesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "Bill of K-7731 to AS9100",
+        "Bill of DOOR, issue A1",
         "Base quantity,1",
         "Printed 2027-01-04T23:59:01Z",
         "Printed,04.01.2027 9:15",

@@ -129,7 +129,7 @@ class RevocationNightsTest {
     assertThat(acme.file("bom.csv", replaced).map(mapping).refusal("sync"))
         .contains("the revocation of SHIM-01", "sync the revocations with the bills");
     acme.file("bom.csv", replaced).run("sync", "--dry-run").expect(0);
-    acme.file("bom.csv", DOOR).map(mapping).run("sync", "--dry-run").expect(0);
+    acme.file("bom.csv", DOOR).map(mapping).run("sync", "--dry-run", "--allow-removals").expect(0);
     acme.file("bom.csv", DOOR + "DOOR,SHIM-01,Alder,2\nDOOR,BOLT,Alder,1\n").map(mapping);
     acme.run("sync").expect(0);
     acme.file("bom.csv", replaced).file("revoked.csv", SHIM_REVOKED).map(mapping);
@@ -196,7 +196,7 @@ class RevocationNightsTest {
     acme.file("part.csv", PARTS)
         .file("bom.csv", DOOR)
         .file("revoked.csv", REVOKED)
-        .run("sync")
+        .run("sync", "--allow-removals")
         .expect(0);
     assertThat(acme.file("part.csv", PARTS + "SHIM-01\n").refusal("sync"))
         .contains("bring back a part without the revocation of SHIM-01");
@@ -214,7 +214,7 @@ class RevocationNightsTest {
     String raw = "part\n00417\n";
     acme.file("raw.csv", raw + "SHIM-01\n");
     revokeShim("acme", "2099");
-    acme.file("part.csv", PARTS).file("bom.csv", DOOR).run("sync").expect(0);
+    acme.file("part.csv", PARTS).file("bom.csv", DOOR).run("sync", "--allow-removals").expect(0);
     assertThat(acme.file("revoked.csv", REVOKED).refusal("sync"))
         .contains("remove the revocation of SHIM-01");
     acme.file("revoked.csv", REVOKED).file("raw.csv", raw).run("sync").expect(0);

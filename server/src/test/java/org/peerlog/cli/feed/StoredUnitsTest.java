@@ -53,7 +53,9 @@ class StoredUnitsTest {
     acme.file("bom.csv", BOM + "DOOR,GLUE,Alder,1,g\nHINGE,GLUE,Alder,2,g").run("load").expect(0);
     acme.file("bom.csv", BOM + "DOOR,GLUE,Alder,1,kg\nDOOR,PAD,Alder,1,EA\n").run("sync").expect(0);
     assertThat(units()).containsExactly("DOOR,GLUE,Alder,kg");
-    acme.file("bom.csv", Workshop.BOM + "DOOR,GLUE,Alder,1\n").run("sync").expect(0);
+    acme.file("bom.csv", Workshop.BOM + "DOOR,GLUE,Alder,1\n")
+        .run("sync", "--allow-removals")
+        .expect(0);
     assertThat(units()).isEmpty();
   }
 
@@ -85,7 +87,7 @@ class StoredUnitsTest {
           .contains("no total: PIN has the unit")
           .doesNotContain("501");
     } finally {
-      acme.file("bom.csv", BOM).runAt("rivet-co", "sync").expect(0);
+      acme.file("bom.csv", BOM).runAt("rivet-co", "sync", "--allow-removals").expect(0);
     }
   }
 

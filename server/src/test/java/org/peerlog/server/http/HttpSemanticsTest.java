@@ -75,15 +75,30 @@ class HttpSemanticsTest {
   @ValueSource(strings = {"windows-1252", "ISO-8859-1", "UTF-16", "utf-8"})
   void textIsReadInItsCharset(String name) throws Exception {
     String type = "Content-Type: text/plain; Charset=" + name;
-    byte[] file = "n,t\n2,Ã©\n".getBytes(Charset.forName(name));
+    byte[] file = "n,t\n2,Türkiye\n".getBytes(Charset.forName(name));
     assertThat(api.withHeader("PUT /facts/e?dry_run=true", type, file).json().toString())
-        .contains("[2,\"Ã©\"]");
-    String rules = ".decl e(n: int, t: text). p(\"Ã©\").";
+        .contains("[2,\"Türkiye\"]");
+    String rules = ".decl e(n: int, t: text). p(\"Türkiye\").";
     var _ = api.withHeader("PUT /rules", type, rules.getBytes(Charset.forName(name)));
     assertThat(api.copy.writes)
         .singleElement()
         .isInstanceOfSatisfying(
             Write.Rules.class, write -> assertThat(write.source()).isEqualTo(rules));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ISO-8859-1", "windows-1252", "GBK"})
+  void utf8UnderAnotherLabelIsRefused(String name) throws Exception {
+    String type = "Content-Type: text/plain; charset=" + name;
+    String file = "n,t\n" + "1,plain\n".repeat(5_000) + "2,Türkiye\n";
+    for (TestApi.Reply reply :
+        List.of(
+            api.withHeader("PUT /facts/e", type, file.getBytes(UTF_8)),
+            api.withHeader("PUT /rules", type, "p(\"Türkiye\").".getBytes(UTF_8)))) {
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.response().body()).contains("charset=UTF-8");
+    }
+    assertThat(api.copy.writes).isEmpty();
   }
 
   @ParameterizedTest

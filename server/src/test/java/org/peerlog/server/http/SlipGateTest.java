@@ -153,7 +153,7 @@ class SlipGateTest {
         assertThat(needs(reply)).as("%s: %s", example, messages(reply)).isEqualTo(example.needs);
         assertThat(messages(reply)).as("%s", example).contains(example.words);
         assertThat(acme.facts())
-            .filteredOn(fact -> reply.status() != 200 || !fact.startsWith("former_"))
+            .filteredOn(fact -> reply.status() != 200 || !isKeptByTheNode(fact))
             .containsExactlyElementsOf(
                 reply.status() == 200 ? change.appliedTo(before) : new TreeSet<>(before));
       }
@@ -403,6 +403,10 @@ class SlipGateTest {
     assertThat(json(alone).at("/error/more_problems").asInt()).isEqualTo(2_980);
   }
 
+  private static boolean isKeptByTheNode(String fact) {
+    return fact.startsWith("former_") || fact.startsWith("imported,,,");
+  }
+
   @Test
   void aCsvOfBillsKeepsTheUnitsOfTheLinesThatStay() throws Exception {
     String units = "bom_unit,DOOR,TAPE,Alder,m bom_unit,HINGE,00417,acme,g";
@@ -413,7 +417,9 @@ class SlipGateTest {
                 + " -bom_unit,HINGE,00417,acme,g");
     Set<String> after = change.appliedTo(acme.facts());
     assertThat(json(acme.put("bom", after)).at("/relations/bom_unit/removed").asInt()).isOne();
-    assertThat(acme.facts()).isEqualTo(after);
+    assertThat(acme.facts())
+        .filteredOn(fact -> !isKeptByTheNode(fact))
+        .containsExactlyElementsOf(after);
     assertThat(messages(acme.sync(List.of("bom"), after))).contains("TAPE in DOOR loses its unit");
   }
 

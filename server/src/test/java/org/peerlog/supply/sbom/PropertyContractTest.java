@@ -137,6 +137,27 @@ class PropertyContractTest {
     assertThat(read(List.of(document), List.of(name))).containsOnly("P a acme 1");
   }
 
+  @Test
+  void onlyTheUnitOfALineIsReadAndOnlyIfItIsNotIgnored() {
+    var line = new PropertyContract.Property("erp:unit", "g");
+    var stock = new PropertyContract.Property("erp:stock:uom", "kg");
+    var order = new PropertyContract.Property("erp:uom", "box");
+    var strict = new PropertyContract(List.of(), List.of());
+    assertThat(strict.unit("RESIN", List.of(line, stock))).isEqualTo("g");
+    assertThatThrownBy(() -> strict.unit("RESIN", List.of(line, order)))
+        .hasMessageContaining("g and box");
+    strict.inspect("RESIN", List.of(line, stock));
+    assertThatThrownBy(strict::refuseUnknown)
+        .hasMessageEndingWith("--ignore-property='erp:stock:uom'");
+    assertThat(
+            new PropertyContract(List.of(), List.of("erp:uom")).unit("RESIN", List.of(line, order)))
+        .isEqualTo("g");
+    assertThat(
+            new PropertyContract(List.of("erp:stock:menge"), List.of())
+                .unit("RESIN", List.of(stock)))
+        .isEqualTo("kg");
+  }
+
   /** Adds to {@code unknown} those that must be refused. */
   private static String drawProperties(Random random, Set<String> unknown) {
     String stranger = UNKNOWN.get(random.nextInt(UNKNOWN.size()));

@@ -209,6 +209,12 @@ class SpdxBillTest {
   }
 
   @Test
+  void aFileInAnotherDocumentMayBringParts() {
+    read(", 'hasFiles': ['DocumentRef-other:SPDXRef-CAM']", DESCRIBES, "PIN CONTAINS HINGE");
+    assertThat(bill.partial()).containsOnly("PIN");
+  }
+
+  @Test
   void aDocumentMustDescribeOneProduct() {
     assertThatThrownBy(() -> read("", "DOOR CONTAINS PIN")).hasMessageContaining("DESCRIBES 0");
     assertThatThrownBy(() -> read("", DESCRIBES, "DOCUMENT DESCRIBES PIN"))

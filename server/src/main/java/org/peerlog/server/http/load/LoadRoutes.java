@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.language.Program;
@@ -39,6 +40,7 @@ import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.server.http.exchange.TextBody;
 import org.peerlog.server.http.format.CsvRows;
 import org.peerlog.server.http.format.LoadLines;
+import org.peerlog.supply.feed.FileEnd;
 import org.peerlog.supply.feed.Identifiers;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.gate.LoadOptions;
@@ -129,15 +131,27 @@ public final class LoadRoutes {
         (body, staging, onProgress) -> {
           staging.begin(new Section(name, mode));
           var csv = new CsvRows(text.asUtf8(body), declaration.columns());
+          Value[] first = null;
           Value[] last = null;
           while (csv.nextRow() instanceof Value[] row) {
             staging.add(row, csv.line());
             onProgress.accept(staging.rows());
+            first = first == null ? row : first;
             last = row;
           }
           if (last != null && csv.lacksLineEnd() && name.equals(StandardTables.BOM)) {
             var options = Map.of(SectionOptions.ENDS_INSIDE, last[0].toString());
             staging.begin(new Section(name, mode, Map.of(), "", options));
+          }
+          if (StandardRules.RELATIONS.contains(name)) {
+            var end =
+                FileEnd.of(
+                    first,
+                    Stream.ofNullable(last),
+                    staging.rows(),
+                    csv.lacksLineEnd(),
+                    /* isVouchedFor= */ false);
+            staging.begin(new Section(name, mode, Map.of(), "", end.asOptions()));
           }
         };
     return start(call, optionsOf(call).by(WayIn.CSV), () -> rules, reader);
@@ -211,7 +225,7 @@ public final class LoadRoutes {
 
   static Refusal refusal(Exception failure, Exchange exchange) {
     return switch (failure) {
-      case CharacterCodingException _ -> TextBody.notInItsCharset();
+      case CharacterCodingException e -> TextBody.notInItsCharset(e);
       case IOException _ -> Refusal.invalid("the upload was cut short; send it again");
       case UncheckedIOException _ when Thread.interrupted() -> exchange.whyInterrupted();
       case UncheckedIOException e ->

@@ -1,10 +1,12 @@
 package org.peerlog.server.http.load;
 
+import io.vertx.core.MultiMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,17 +14,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.commons.fileupload.MultipartStream;
 import org.apache.commons.fileupload.ParameterParser;
 import org.apache.commons.io.output.ProxyOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.store.DiskReserve;
+import org.peerlog.server.http.exchange.BodyHeaders;
 import org.peerlog.server.http.exchange.Refusal;
+import org.peerlog.server.http.exchange.TextBody;
 import org.peerlog.supply.feed.csv.FeedFiles;
 import org.peerlog.supply.feed.csv.Input;
+import org.peerlog.supply.feed.text.BlockChecksums;
 
 /**
  * The parts of a {@code multipart/form-data} body, each in a temporary file until this is closed.
@@ -35,7 +38,6 @@ final class UploadedFiles implements Closeable {
 
   private static final int MOST_HEADER_BYTES = 2 << 10;
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final Pattern DISPOSITION = Pattern.compile("(?im)^content-disposition:(.*)$");
 
   private final Path folder;
   private final MemoryAccount memory;
@@ -66,9 +68,13 @@ final class UploadedFiles implements Closeable {
     parts.setHeaderEncoding("UTF-8");
     parts.setPartHeaderSizeMax(MOST_HEADER_BYTES);
     for (boolean hasPart = parts.skipPreamble(); hasPart; hasPart = parts.readBoundary()) {
-      Matcher disposition = DISPOSITION.matcher(parts.readHeaders());
-      Map<String, String> given = parameters(disposition.find() ? disposition.group(1) : "");
-      try (OutputStream out = open(add(given.get("name"), given.get("filename")).path())) {
+      MultiMap headers = headersOf(parts.readHeaders());
+      BodyHeaders.check(headers);
+      Map<String, String> given = parameters(String.valueOf(headers.get("Content-Disposition")));
+      Charset label = TextBody.charsetOf(headers.get("Content-Type"));
+      var checksums = new BlockChecksums();
+      Input input = add(given.get("name"), given.get("filename"), label, checksums);
+      try (OutputStream out = checksums.recording(open(input.path()))) {
         parts.readBodyData(out);
       }
     }
@@ -76,7 +82,22 @@ final class UploadedFiles implements Closeable {
     return new FeedFiles(data, null, mapping, name -> byName.get(baseName(name)));
   }
 
-  private Input add(@Nullable String role, @Nullable String name) {
+  private static MultiMap headersOf(String lines) {
+    MultiMap headers = MultiMap.caseInsensitiveMultiMap();
+    for (String line : lines.replaceAll("\\r\\n[ \\t]", " ").lines().toList()) {
+      if (line.indexOf(':') > 0) {
+        String[] halves = line.split(":", 2);
+        headers.add(halves[0].strip(), halves[1].strip());
+      }
+    }
+    return headers;
+  }
+
+  private Input add(
+      @Nullable String role,
+      @Nullable String name,
+      @Nullable Charset label,
+      BlockChecksums checksums) {
     boolean isData = "file".equals(role) || "frame".equals(role);
     boolean isKnown = isData || "table".equals(role) || ("map".equals(role) && mapping == null);
     if (!isKnown || name == null) {
@@ -90,7 +111,7 @@ final class UploadedFiles implements Closeable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    var input = new Input(baseName(name), saved.getLast(), "frame".equals(role));
+    var input = new Input(baseName(name), saved.getLast(), "frame".equals(role), label, checksums);
     if (byName.put(input.name(), input) != null) {
       throw Refusal.invalid("two files are called %s; rename one".formatted(input.name()));
     }

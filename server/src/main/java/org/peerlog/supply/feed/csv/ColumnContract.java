@@ -2,7 +2,6 @@ package org.peerlog.supply.feed.csv;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,7 +56,7 @@ final class ColumnContract {
   private final BitSet settled = new BitSet();
   private final BitSet describing = new BitSet();
   private final Map<Integer, Breach> breaches = new TreeMap<>();
-  private final List<Breach> titles = new ArrayList<>();
+  private final Map<Integer, TitleNumbers> titlesByLine = new TreeMap<>();
 
   /**
    * @param read the places of the columns that give values or have a role
@@ -106,9 +105,18 @@ final class ColumnContract {
             .mapToObj(place -> csv.text(place).strip())
             .filter(text -> !text.isEmpty())
             .toList();
-    if (TitleNumbers.nameToIgnore(fields, sheet.layout().ignored()) instanceof String name) {
-      titles.add(new Breach(name, "", csv.line(), Set.of(), Kind.NUMBER_IN_A_TITLE));
+    if (TitleNumbers.in(fields, sheet.layout().ignored()) instanceof TitleNumbers title) {
+      titlesByLine.put(csv.line(), title);
     }
+  }
+
+  boolean hasDoubtfulTitles() {
+    return !titlesByLine.isEmpty();
+  }
+
+  /** A title may name one of the file's parts. */
+  void notePart(String number) {
+    titlesByLine.values().forEach(title -> title.passOver(number));
   }
 
   /** Looks at the current line, whether or not it is taken. */
@@ -144,8 +152,19 @@ final class ColumnContract {
 
   /** Of the lines so far. */
   List<Breach> breaches() {
+    Stream<Breach> titles =
+        titlesByLine.entrySet().stream()
+            .filter(each -> each.getValue().mayGiveABase())
+            .map(
+                each ->
+                    new Breach(
+                        each.getValue().nameToIgnore(),
+                        "",
+                        each.getKey(),
+                        Set.of(),
+                        Kind.NUMBER_IN_A_TITLE));
     return sheet.hasContract()
-        ? Stream.concat(titles.stream(), breaches.values().stream()).toList()
+        ? Stream.concat(titles, breaches.values().stream()).toList()
         : List.of();
   }
 

@@ -299,7 +299,7 @@ public final class Feed {
     var coming = new ComingLines(sheet, declared);
     var divisors = new DivisorRows(sheet, declared);
     new SheetReader(sheet, reader, output, options, tables, bills, divisors, summed)
-        .readAll(mistakes, coming);
+        .readAll(mistakes, coming, manifest != null);
     coming.sendTo(output);
     List<String> ignored = reader.contract().passedOver();
     if (!ignored.isEmpty()) {

@@ -5,15 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Reader;
-import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
-import org.apache.commons.io.input.ReaderInputStream;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.supply.feed.text.BlockChecksums;
+import org.peerlog.supply.feed.text.Decoder;
 
 /**
  * A file that can be read more than once.
@@ -22,10 +23,23 @@ import org.apache.commons.io.input.ReaderInputStream;
  * @param path where it is; the same for the same file
  * @param isFrame whether a client wrote it from values: in UTF-8, with commas and a header, and
  *     with quotes around texts alone
+ * @param label the charset that its sender has named. Many name one for all that they send, so it
+ *     only serves to doubt the mapping file
+ * @param checksums of a temporary copy
  */
-public record Input(String name, Path path, boolean isFrame) {
+public record Input(
+    String name,
+    Path path,
+    boolean isFrame,
+    @Nullable Charset label,
+    @Nullable BlockChecksums checksums) {
   public Input(String name, Path path) {
-    this(name, path, false);
+    this(name, path, false, null, null);
+  }
+
+  InputStream open() throws IOException {
+    InputStream bytes = Files.newInputStream(path);
+    return checksums == null ? bytes : checksums.checking(bytes);
   }
 
   String baseName() {
@@ -34,12 +48,7 @@ public record Input(String name, Path path, boolean isFrame) {
 
   /** Reading throws a {@link java.nio.charset.CharacterCodingException} for another encoding. */
   InputStream openAsUtf8(Charset encoding) throws IOException {
-    return encoding.equals(UTF_8)
-        ? Files.newInputStream(path)
-        : ReaderInputStream.builder()
-            .setReader(Files.newBufferedReader(path, encoding))
-            .setCharset(UTF_8)
-            .get();
+    return Decoder.asUtf8(open(), encoding);
   }
 
   /** Changes whenever the file is written to. */
@@ -51,7 +60,7 @@ public record Input(String name, Path path, boolean isFrame) {
   /** Names what the first bytes show, since the file's header would only seem to be missing. */
   void refuseOtherFormats(Charset encoding) throws IOException {
     String start;
-    try (InputStream in = Files.newInputStream(path)) {
+    try (InputStream in = open()) {
       start = new String(in.readNBytes(4), ISO_8859_1);
     }
     String problem = "";
@@ -61,9 +70,7 @@ public record Input(String name, Path path, boolean isFrame) {
       problem = "this is compressed; unpack it first";
     } else if (start.startsWith("\357\273\277") && !encoding.equals(UTF_8)) {
       problem = "it is marked as UTF-8, but the mapping file says " + encoding;
-    } else if (encoding.canEncode()
-        && encoding.newEncoder().maxBytesPerChar() == 1
-        && hasUtf8Letters()) {
+    } else if (hasUtf8Letters(encoding)) {
       problem =
           "its letters are those of UTF-8, but the mapping file says %s; give its section encoding = UTF-8"
               .formatted(encoding);
@@ -71,16 +78,35 @@ public record Input(String name, Path path, boolean isFrame) {
       problem =
           "it is not UTF-8 text; save it as CSV UTF-8, or name its encoding in the mapping file, as"
               + " in encoding = UTF-16";
+    } else if (label != null && readsOtherwiseAs(label, encoding)) {
+      problem =
+          "it is sent as %s, but would be read as %s; name its encoding in the mapping file, and send it as that"
+              .formatted(label, encoding);
     }
     if (!problem.isEmpty()) {
       throw new BadFileException(name, 0, problem);
     }
   }
 
-  /** Any bytes are text in a one-byte encoding, so such a file has two readings. */
-  private boolean hasUtf8Letters() throws IOException {
-    try (Reader text = Files.newBufferedReader(path, UTF_8)) {
-      return text.transferTo(Writer.nullWriter()) < Files.size(path);
+  private boolean hasUtf8Letters(Charset encoding) throws IOException {
+    if (encoding.equals(UTF_8)) {
+      return false;
+    }
+    try (InputStream text = openAsUtf8(encoding)) {
+      IOUtils.consume(text);
+      return false;
+    } catch (CharacterCodingException e) {
+      return e instanceof Decoder.TwoReadingsException;
+    }
+  }
+
+  private boolean readsOtherwiseAs(Charset other, Charset encoding) throws IOException {
+    if (other.equals(encoding) || other.equals(UTF_8) || hasUtf8Letters(other)) {
+      return false;
+    }
+    try (InputStream one = openAsUtf8(encoding);
+        InputStream another = openAsUtf8(other)) {
+      return !IOUtils.contentEquals(one, another);
     } catch (CharacterCodingException _) {
       return false;
     }

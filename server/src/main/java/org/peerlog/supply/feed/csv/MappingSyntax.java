@@ -1,5 +1,6 @@
 package org.peerlog.supply.feed.csv;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.typesafe.config.Config;
@@ -14,7 +15,9 @@ import com.typesafe.config.ConfigObject;
 import com.typesafe.config.ConfigParseOptions;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URL;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
@@ -69,8 +72,8 @@ final class MappingSyntax
       throw syntax.refusal("a mapping file may have at most 64 KiB");
     }
     String text;
-    try {
-      text = Files.readString(file.path());
+    try (InputStream bytes = file.open()) {
+      text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.readAllBytes())).toString();
     } catch (CharacterCodingException _) {
       throw syntax.refusal("it is not UTF-8 text; save it as UTF-8");
     }

@@ -39,6 +39,7 @@ final class RowReader {
   private final RowValues values;
   private final RowCount count;
   private final TitleLines titles;
+  private final ContinuationLines continuations;
   private final boolean isStandard;
 
   /** The node checks a part's certificates, since it knows their revocations. */
@@ -61,6 +62,7 @@ final class RowReader {
 
   private @Nullable Date comingStart;
   private boolean mayBeRevoked;
+  private boolean hasTakenALine;
   private int levelPlace = -1;
   private int perPlace = -1;
   private List<Integer> unitPlaces = List.of();
@@ -94,6 +96,7 @@ final class RowReader {
     }
     this.shape = new LineShape(csv, sheet, contract, needed, !tested.isEmpty());
     this.values = new RowValues(csv, sheet, places, perPlace, unitPlaces);
+    this.continuations = new ContinuationLines(csv, sheet, places);
     int keyPlace = IntStream.of(places).filter(place -> place >= 0).findFirst().orElse(0);
     boolean hasStates = hasApprovals() && !filters.isEmpty();
     this.states = hasStates && !isRegister() ? new ApprovalStates(csv, used) : null;
@@ -142,6 +145,9 @@ final class RowReader {
           continue;
         }
         contract.inspect();
+        if (contract.hasDoubtfulTitles()) {
+          Stream.of("assembly", "part").map(this::fieldOrDefault).forEach(contract::notePart);
+        }
         return true;
       }
       leftOut.add(csv.line(), "the header again");
@@ -150,6 +156,13 @@ final class RowReader {
     count.end();
     shape.checkEnd();
     return false;
+  }
+
+  private String fieldOrDefault(String column) {
+    int place = places[columns.stream().map(Column::name).toList().indexOf(column)];
+    return csv.value(place).isEmpty()
+        ? layout.defaults().getOrDefault(column, "")
+        : csv.value(place);
   }
 
   /** The first day of a row that {@link #isLeftOut} because that is still to come. */
@@ -265,6 +278,9 @@ final class RowReader {
         if (!filter.skips(field) || filter.place >= csv.width() || csv.width() > csv.namedWidth()) {
           shape.check(); // Or a line that was cut short or shifted would go without a word.
         }
+        if (hasTakenALine && filters.stream().noneMatch(this::leavesOutByAValue)) {
+          continuations.refuse(filter.place);
+        }
         leftOut.add(
             line(),
             csv.nameOf(filter.place)
@@ -288,7 +304,13 @@ final class RowReader {
     if (isTaken && states != null) {
       states.note(/* isTaken= */ true);
     }
+    hasTakenALine |= isTaken;
     return !isTaken;
+  }
+
+  private boolean leavesOutByAValue(RowFilter filter) {
+    String field = csv.value(filter.place);
+    return !field.isEmpty() && filter.leavesOut(field);
   }
 
   /** The place of one of the relation's columns, or -1. */

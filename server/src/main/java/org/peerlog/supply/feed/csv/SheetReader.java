@@ -23,6 +23,7 @@ import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.feed.FileEnd;
 import org.peerlog.supply.feed.Identifiers;
 import org.peerlog.supply.feed.SectionOptions;
 import org.peerlog.supply.feed.UnitNames;
@@ -72,6 +73,9 @@ final class SheetReader {
   /** By depth, the assemblies whose bills the next line could continue. */
   private final NavigableMap<Integer, Value> unfinished = new TreeMap<>();
 
+  /** By depth, the last row, and those that it is inside. */
+  private final NavigableMap<Integer, Value[]> lastRows = new TreeMap<>();
+
   private final Set<String> renumbered = new TreeSet<>();
 
   /** See {@link SectionOptions#LEFT_OUT}. */
@@ -80,6 +84,7 @@ final class SheetReader {
   /** See {@link SectionOptions#LEFT_OUT_DECLARATIONS}. */
   private final Set<String> leftOutDeclarations = new TreeSet<>();
 
+  private Value @Nullable [] firstRow;
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
 
@@ -114,7 +119,10 @@ final class SheetReader {
     this.sink = new UnitSections(output, sheet, options, divisors);
   }
 
-  void readAll(Notes mistakes, ComingLines coming) throws IOException {
+  /**
+   * @param hasManifest whether one will vouch for the number of the file's rows
+   */
+  void readAll(Notes mistakes, ComingLines coming, boolean hasManifest) throws IOException {
     if (bills != null) {
       bills.startFile(sheet.input().name(), sink);
     }
@@ -145,6 +153,16 @@ final class SheetReader {
     if (!leftOutDeclarations.isEmpty()) {
       sink.sendNames(SectionOptions.LEFT_OUT_DECLARATIONS, leftOutDeclarations);
     }
+    if (sheet.hasContract() && (reader.lacksLineEnd() || sheet.relation().equals("bom"))) {
+      boolean isVouchedFor = hasManifest || sheet.layout().closingLine().isExpected();
+      sink.send(
+          FileEnd.of(
+              firstRow,
+              lastRows.values().stream(),
+              reader.rows(),
+              reader.lacksLineEnd(),
+              isVouchedFor));
+    }
     if (reader.lacksLineEnd() && sheet.relation().equals("bom")) {
       for (Value number : unfinished.values()) {
         sink.endInside(number);
@@ -172,6 +190,15 @@ final class SheetReader {
     for (Value[] whole : finishEach(row)) {
       checkSum(whole, 0);
       sink.accept(reader.line(), whole, unit());
+      notePlace(1, whole);
+    }
+  }
+
+  private void notePlace(int depth, Value[] row) {
+    firstRow = firstRow == null ? row : firstRow;
+    lastRows.put(depth, row);
+    while (lastRows.lastKey() > depth) {
+      lastRows.pollLastEntry();
     }
   }
 
@@ -336,6 +363,7 @@ final class SheetReader {
       bills.add(reader.line(), each, unit());
     }
     Value[] row = rows.getFirst();
+    notePlace(depth, row);
     unfinished.tailMap(depth).clear();
     unfinished.put(depth, row[assembly]);
     boolean isMembers = supplier >= 0 && tables.isAnotherMember(row[supplier]);

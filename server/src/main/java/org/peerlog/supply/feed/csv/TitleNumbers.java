@@ -10,9 +10,9 @@ import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.supply.feed.ColumnNames;
 
 /**
- * Finds the numbers in a bill's title that could be a base quantity. Only its words tell {@code
- * Base quantity 100} from {@code Plant 100}, so this goes by shape: any number but 1 could be one,
- * unless it is part of a day, a time, or a code such as {@code K-7731}.
+ * Finds what in a bill's title could be a base quantity. Only its words tell {@code Base-100} from
+ * {@code Plant 100}, so this goes by shape: the word {@code per}, and any number but 1, unless it
+ * is in a day, a time, or one of the file's parts.
  */
 final class TitleNumbers {
   private static final int LONGEST_NAME = 200;
@@ -31,25 +31,33 @@ final class TitleNumbers {
                   "\\d\\d?:[0-5]\\d(:\\d\\d)?( ?[ap]m)?")
               + ")(?!\\d)");
 
-  /**
-   * The {@code x} of {@code x100} multiplies, and begins no code. So may the letter of {@code 1k}.
-   */
-  private static final Pattern CODE_OR_NUMBER =
-      Pattern.compile(
-          "(?i)x(?=\\d)|\\p{L}++([-_]?\\d[-\\w./]*+)?|(?<number>\\p{N}[\\p{N}.,]*+\\p{L}?)");
+  /** The letter of {@code 1k} may multiply. */
+  private static final Pattern NUMBER = Pattern.compile("\\p{N}[\\p{N}.,]*+\\p{L}?");
+
+  private static final Pattern PER = Pattern.compile("(?i)(?<!\\p{L})per(?!\\p{L})");
+
+  /** It may be a quantity, even if a part has that number too. */
+  private static final Pattern SHORT_NUMBER = Pattern.compile("[\\d.,]{0,4}");
 
   private static final Pattern ONE = Pattern.compile("1([.,]0{0,2})?");
 
-  private TitleNumbers() {}
+  /** As the mapping file would name it. */
+  private final String name;
+
+  /** The title, less the parts that have been found in it. */
+  private String rest;
+
+  private TitleNumbers(String name) {
+    this.name = name.length() > LONGEST_NAME ? name.substring(0, LONGEST_NAME) + "*" : name;
+    this.rest = name;
+  }
 
   /**
-   * The name by which a mapping file ignores a line of a title, or null if the line has no such
-   * number or is listed. Its days and times are written as <code>{date}</code>, as they change
-   * every night.
+   * Null if a line of a title is listed, or has nothing of the kind.
    *
    * @param ignored canonical names, with {@code *} for any text
    */
-  static @Nullable String nameToIgnore(List<String> fields, Set<String> ignored) {
+  static @Nullable TitleNumbers in(List<String> fields, Set<String> ignored) {
     String line = String.join(" ", fields);
     Fuel.spend((long) line.length() * (1 + ignored.size()), 0);
     String name =
@@ -57,19 +65,34 @@ final class TitleNumbers {
             .map(field -> DAY_OR_TIME.matcher(field).replaceAll("{date}"))
             .collect(joining(" "));
     List<String> forms = List.of(ColumnNames.canonical(line), ColumnNames.canonical(name));
-    if (!hasNumber(name)
-        || ignored.stream()
-            .anyMatch(each -> forms.stream().anyMatch(form -> matches(each, form)))) {
-      return null;
-    }
-    return name.length() > LONGEST_NAME ? name.substring(0, LONGEST_NAME) + "*" : name;
+    var title = new TitleNumbers(name);
+    return !title.mayGiveABase()
+            || ignored.stream()
+                .anyMatch(each -> forms.stream().anyMatch(form -> matches(each, form)))
+        ? null
+        : title;
   }
 
-  private static boolean hasNumber(String text) {
-    return CODE_OR_NUMBER
-        .matcher(text)
-        .results()
-        .anyMatch(each -> each.group("number") instanceof String n && !ONE.matcher(n).matches());
+  /** Its days and times are written as <code>{date}</code>, as they change every night. */
+  String nameToIgnore() {
+    return name;
+  }
+
+  /** Call it for the parts and assemblies of the file. */
+  void passOver(String part) {
+    Fuel.spend(1 + rest.length() / 64, 0);
+    if (rest.contains(part)
+        && !SHORT_NUMBER.matcher(part).matches()
+        && !PER.matcher(part).matches()) {
+      rest =
+          rest.replaceAll(
+              "(?<![\\p{L}\\p{N}])" + Pattern.quote(part) + "(?![-.,]?[\\p{L}\\p{N}])", " ");
+    }
+  }
+
+  boolean mayGiveABase() {
+    return PER.matcher(rest).find()
+        || NUMBER.matcher(rest).results().anyMatch(each -> !ONE.matcher(each.group()).matches());
   }
 
   /** In one pass, since a node matches what a client sends. Wildcards alone match nothing. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.feed.FileEnd;
 import org.peerlog.supply.feed.SectionOptions;
 
 /**
@@ -85,6 +86,12 @@ final class UnitSections {
     if (sheet.layout().isIndented()) {
       all.put(SectionOptions.INDENTED, "true");
     }
+    var _ = start(all);
+  }
+
+  void send(FileEnd end) throws IOException {
+    Map<String, String> all = new HashMap<>(options);
+    all.putAll(end.asOptions());
     var _ = start(all);
   }
 

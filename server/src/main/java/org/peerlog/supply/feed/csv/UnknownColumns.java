@@ -90,8 +90,9 @@ final class UnknownColumns {
                   + " put quotes around that field")
               .formatted(column, values);
       case NUMBER_IN_A_TITLE ->
-          ("the title \"%s\" has a number. If the quantities are for that many assemblies, export"
-                  + " it as a column, and name that in columns.per; otherwise ignore the title")
+          ("the title \"%s\" has a number, or the word per. If the quantities are for several"
+                  + " assemblies, export their number as a column, and name that in columns.per;"
+                  + " otherwise ignore the title")
               .formatted(column);
       case WITHDRAWAL ->
           "%s is %s, so it does more than describe a row of %s"

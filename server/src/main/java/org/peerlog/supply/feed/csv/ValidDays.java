@@ -114,14 +114,20 @@ final class ValidDays {
 
   /**
    * For "no end", many programs write the first day of their calendar. Others write a year such as
-   * 40 or 99, which a spreadsheet puts in the last century. Oracle writes the last day of 4712.
+   * 40 or 99, which a spreadsheet puts in the last century. Oracle writes the last day of 4712, and
+   * two digits of 2100, 3000 or 4000 look like 2000.
    */
   private boolean isPlaceholder(Bound bound, Date end) {
     LocalDate day = LocalDate.ofEpochDay(end.epochDay());
     boolean endsALongGoneYear = day.getYear() < 2000 && day.getDayOfYear() == day.lengthOfYear();
     boolean mayEnd4712 =
         day.equals(LocalDate.of(2012, 12, 31)) && !csv.value(bound.place).contains("2012");
-    return end.epochDay() <= 0 || endsALongGoneYear || mayEnd4712 || startsAfter(end);
+    boolean mayBeIn3000 = day.getYear() == 2000 && !csv.value(bound.place).contains("2000");
+    return end.epochDay() <= 0
+        || endsALongGoneYear
+        || mayEnd4712
+        || mayBeIn3000
+        || startsAfter(end);
   }
 
   /** A line that never took effect may end on the eve of its start, but no sooner. */

@@ -1,0 +1,38 @@
+# Files of bills that lose their end
+
+## The problem
+
+With no manifest, a file that is cut between two lines has the bytes of a true removal ([B610](bugs/B610-export-cut-short.md)). That is so of one file, but the node has seen last night's. A true deletion is seldom at the very end, and a cut always is.
+
+## The decision
+
+The reader tells the node how each file ends: its first and last rows, its number of rows, and whether a count vouches for it. The node keeps those as a statement in `imported`, so they are replicated, and need no new rules.
+A file is refused if it begins as the last did, is shorter, has lost the line with which that ended, ends in an old line, and gives that assembly no new one. In an indented bill, the lines that the last is inside count too.
+
+| option | outcome |
+|---|---|
+| Refuse only an exact start of the last file, by digests of its prefixes | Real nights have other changes too, so it would miss most real cuts. Not built |
+| Refuse whenever the last line is lost | Built first. It refused whole files in our own tests: some were quite other bills, and some had lines that their mapping left out. So the file must also begin alike, and be shorter |
+| Find the last row at the node, by its line's number | Summed lines keep their first number, and it takes a pass over the upload |
+| Keep the ends beside the store | A new primary would not have them |
+
+The ends are saved only with a write that changes something else, so that a reordered file still changes nothing. After an upgrade, the guard begins with the first such sync.
+
+A cut inside the last row needs nothing kept: the file has no last line break, and its last row is the start of a stored one.
+
+## What ordinary nights cost
+
+`MonthOfNightsTest` syncs the nine files of 12 members for 30 nights. Each has 20 products of six lines, ships three lots a day, and makes up to four changes. Half take a declaration out of their register when its part goes, and half only when a load tells them to.
+
+| refused, of 360 nights | 0.4.0 | now |
+|---|---|---|
+| for a lost last line | 0 | 0 |
+| for anything else, at the members that tidy | 0 | 0 |
+| for a declaration whose part has gone, at the others | 2 | 26 |
+
+A line that is deleted is the last once in as many times as the file has lines, which is 120 or more here. A bill of five lines will need the flag more often.
+The 26 are the price of [refusing rows that nothing reads](unread-rows.md). Release 0.4.0 refused such a row only when it was renewed. A part that has gone can't be told from one with a new number, whose declaration `*` would replace.
+
+## What is left
+
+A cut that takes only new lines, or that comes on a night when the first line changes, still needs a manifest.

@@ -1,0 +1,101 @@
+package org.peerlog.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.cli.feed.Workshop.BOM;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file of bills that was cut anywhere is refused, and ordinary deletions are not. */
+class CutFilesTest {
+  private static final String START = "HINGE,00417,acme,4\nDOOR,HINGE,acme,2\n";
+  private static final String LATCH = "DOOR,LATCH,rivet-co,1\n";
+  private static final String PIN = "DOOR,PIN,rivet-co,120\n";
+  private static final String WHOLE = BOM + START + LATCH + PIN;
+  private static final String MANIFEST = "manifest = manifest.csv";
+
+  @RegisterExtension final Workshop acme = new Workshop();
+
+  @BeforeEach
+  void syncTheWholeFile() throws IOException {
+    acme.file("bom.csv", WHOLE).run("sync").expect(0);
+  }
+
+  @Test
+  void noStartOfTheLastFileIsTaken() throws IOException {
+    for (int length = BOM.length(); length < WHOLE.length() - 1; length++) {
+      assertThat(acme.file("bom.csv", WHOLE.substring(0, length)).run("sync", "--dry-run").code())
+          .as(WHOLE.substring(0, length))
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aCutFileWithOtherChangesOrAnotherNameIsRefused() throws IOException {
+    String cut = BOM + START.replace(",4", ",5") + LATCH;
+    assertThat(acme.file("bom.tuesday.csv", cut).refusal("sync"))
+        .contains("of PIN in DOOR", "--allow-removals");
+    acme.file("bom.csv", cut).run("sync", "--allow-removals").expect(0);
+    assertThat(acme.file("bom.csv", BOM + START).refusal("sync")).contains("of LATCH in DOOR");
+  }
+
+  @Test
+  void anIndentedFileMayNotLoseARepeatedSubAssembly() throws IOException {
+    String map = "bom { columns.level = Level, repeated = sum }";
+    String start =
+        """
+        Level,part,supplier,quantity
+        0,DOOR,,
+        1,HINGE,acme,2
+        2,00417,acme,4
+        0,FLAP,,
+        1,LATCH,rivet-co,1
+        """;
+    acme.file("part.csv", Workshop.PARTS + "FLAP\n").run("sync").expect(0);
+    acme.file("bom.csv", start + "1,HINGE,acme,1\n2,00417,acme,4\n")
+        .map(map)
+        .run("sync", "--allow-removals")
+        .expect(0);
+    assertThat(acme.file("bom.csv", start).map(map).refusal("sync")).contains("of HINGE in FLAP");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        START + PIN,
+        START + LATCH + "DOOR,BOLT,rivet-co,1\n",
+        "DOOR,BOLT,rivet-co,1\n" + START + LATCH,
+        PIN + START + LATCH,
+        START + LATCH + "DOOR,PIN,rivet-co,12\n",
+        START + LATCH + "DOOR,PIN,rivet-co,60"
+      })
+  void anOrdinaryChangeNeedsNoFlag(String lines) throws IOException {
+    acme.file("bom.csv", BOM + lines).run("sync").expect(0);
+  }
+
+  @Test
+  void aCountVouchesForTheRowsButNotForTheLastField() throws IOException {
+    acme.file("bom.csv", WHOLE.substring(0, WHOLE.length() - 2));
+    acme.file("manifest.csv", "file,rows\nbom.csv,4\n").map(MANIFEST);
+    assertThat(acme.refusal("sync")).contains("(DOOR, PIN, rivet-co, 12), is just the start");
+    acme.file("bom.csv", BOM + START + LATCH);
+    acme.file("manifest.csv", "file,rows\nbom.csv,3\n").map(MANIFEST).run("sync").expect(0);
+  }
+
+  @Test
+  void aCutNameIsRefusedInAnyTable() throws IOException {
+    assertThat(acme.file("outside.csv", "supplier\nAlder\nZen").refusal("sync")).contains("(Zen)");
+  }
+
+  @Test
+  void aReorderedFileChangesNothing() throws IOException {
+    List<String> kept = acme.rows("?- imported(A, P, S, Q, D).");
+    acme.file("bom.csv", BOM + PIN + START + LATCH).run("sync").expect(0);
+    assertThat(acme.rows("?- imported(A, P, S, Q, D).")).isEqualTo(kept);
+  }
+}
