@@ -1,5 +1,6 @@
 package org.peerlog.server.http;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ class RandomUnreadRowsTest {
             TABLES.stream()
                 .filter(
                     table ->
-                        !next.get(table).equals(stored.get(table))
+                        !rowsOf(next, table).equals(rowsOf(stored, table))
                             || table.equals("part")
                             || random.nextBoolean())
                 .map(table -> StoredPeer.section("replace", table, facts))
@@ -85,17 +86,17 @@ class RandomUnreadRowsTest {
     for (int edits = random.nextInt(1, 3); edits > 0; edits--) {
       int part = random.nextInt(SPELLINGS.size());
       String other = SPELLINGS.get(part).get(random.nextInt(3));
-      String name = random.nextInt(4) == 0 ? other : next.get("bom").getOrDefault(part, other);
+      String name = random.nextInt(4) == 0 ? other : rowsOf(next, "bom").getOrDefault(part, other);
       boolean inAll = random.nextBoolean();
       int kind = random.nextInt(5);
       for (String table : TABLES) {
         if (inAll || random.nextBoolean()) {
           switch (kind) {
-            case 0 -> next.get(table).remove(part);
-            case 1, 2 -> next.get(table).computeIfPresent(part, (_, _) -> other);
+            case 0 -> rowsOf(next, table).remove(part);
+            case 1, 2 -> rowsOf(next, table).computeIfPresent(part, (_, _) -> other);
             default -> {
               if (!SUPPLIERS.get(part).equals("smelt") || table.matches("bom|notice")) {
-                next.get(table).put(part, name);
+                rowsOf(next, table).put(part, name);
               }
             }
           }
@@ -103,6 +104,11 @@ class RandomUnreadRowsTest {
       }
     }
     return next;
+  }
+
+  private static Map<Integer, String> rowsOf(
+      Map<String, Map<Integer, String>> tables, String table) {
+    return requireNonNull(tables.get(table));
   }
 
   private static List<String> factsOf(Map<String, Map<Integer, String>> tables) {
@@ -130,15 +136,15 @@ class RandomUnreadRowsTest {
   private static Set<String> unread(Map<String, Map<Integer, String>> tables) {
     Set<String> unread = new TreeSet<>();
     for (String table : List.of("notice", "declaration", "lot_input")) {
-      tables
-          .get(table)
+      rowsOf(tables, table)
           .forEach(
               (part, name) -> {
                 boolean isOwn = table.equals("lot_input") || SUPPLIERS.get(part).equals("acme");
                 // The door's walk uses the bill's number, and a customer's one from the lists.
-                String asked = tables.get("bom").get(part);
+                String asked = rowsOf(tables, "bom").get(part);
                 if (asked == null && isOwn) {
-                  asked = tables.get("part").getOrDefault(part, tables.get("raw").get(part));
+                  asked =
+                      rowsOf(tables, "part").getOrDefault(part, rowsOf(tables, "raw").get(part));
                 }
                 boolean isForADeeperTier = asked == null && !isOwn && table.equals("notice");
                 if (!name.equals(asked) && !isForADeeperTier) {
@@ -153,6 +159,6 @@ class RandomUnreadRowsTest {
   private static boolean isTidy(Map<String, Map<Integer, String>> tables) {
     Set<Map.Entry<Integer, String>> names = new HashSet<>();
     tables.values().forEach(rows -> names.addAll(rows.entrySet()));
-    return tables.get("bom").entrySet().equals(names);
+    return rowsOf(tables, "bom").entrySet().equals(names);
   }
 }
