@@ -31,6 +31,21 @@ A notice's lot is compared with the peer's own lots of that part. `PrefixSearch`
 
 A first idea was to refuse a notice whose lot has another shape than all known lots of its part. A maker that changes its numbering would then have its most urgent write refused.
 
+## What it costs
+
+Two nodes had one core and a heap of 2 GiB each. The peer had a million lines. Each figure is from one run on a busy machine, so small differences mean nothing.
+
+| write | 0.4.0 | now |
+|---|---|---|
+| 500,000 declarations | 7.7 s | 8.6 s |
+| a million inputs and 250,000 shipments | 9.3 s | 12.0 s |
+| 2,000 notices for parts that it buys, each with lots | 0.1 s | 2.5 s |
+| notices for a deeper tier | 0.6 s for one | 7.3 s for 2,000 |
+| 10,000 new lines | 5.8 s | 5.1 s |
+| one lot, one line or one notice, in the median | 19 to 26 ms | 14 to 17 ms |
+
+Over 256 new parts that match nothing are compared with all names in one scan. A write of lots reads all the notices of their parts.
+
 ## What is left
 
 - A buyer's own batch number, written as `input_lot` with no row that leads on to the maker's lot, looks like any lot.
