@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.store.ConflictException;
@@ -21,8 +22,9 @@ import org.peerlog.peer.replication.ReplicationMessage.Welcome;
  * The copy that calls reconciliations, decides which log is kept, and takes writes.
  *
  * <p>Invariant: an entry is synced here before it is sent, and readable here only once a replica
- * has confirmed it. It is acknowledged once a replica shows it too. Any doubt, such as a lost
- * frame, ends that replica's reconciliation: the next one sorts it out.
+ * has confirmed it. It is acknowledged once a replica shows it too, by when both nodes have synced
+ * their notes of it. Any doubt, such as a lost frame, ends that replica's reconciliation: the next
+ * one sorts it out.
  *
  * <p>Of two replicas, either may have the only other copy of a write. So a primary that is not
  * whole compares its log with both before it opens an epoch, unless one is whole. Then the epoch is
@@ -40,6 +42,8 @@ final class Primary extends Replicator {
    */
   private static final int MOST_RETRIES_FOR_A_PART = 10;
 
+  final CodeWriter codeWriter;
+
   private final Pipeline pipeline;
   private final WriteWindows windows;
   private final Forgetting forgetting;
@@ -49,6 +53,7 @@ final class Primary extends Replicator {
   /** The reconciliations that are sent every write. */
   private final List<Reconciliation> following = new ArrayList<>(2);
 
+  private HeldWrites held;
   private long epoch;
 
   /** Whether a replica has opened this epoch, so that writes may be logged. */
@@ -65,7 +70,9 @@ final class Primary extends Replicator {
 
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
-    pipeline = new Pipeline(store, limits, this::later, codes, this::isToBeTried);
+    codeWriter = new CodeWriter(store, codes, host.ledger());
+    pipeline = new Pipeline(store, limits, this::later, codeWriter, this::isToBeTried);
+    held = new HeldWrites(limits);
     losses = new Losses(this);
     windows = new WriteWindows(host);
     forgetting = new Forgetting(store, memory, host, this::broadcast, this::later);
@@ -83,6 +90,7 @@ final class Primary extends Replicator {
   void greeted(Partner partner, long reconciliationId, ReplicationMessage message) {
     if (message instanceof ReplicationMessage.Knock) {
       partner.hasSentOtherFacts = false;
+      stamping.askAgain();
       seek(partner);
     }
   }
@@ -225,8 +233,12 @@ final class Primary extends Replicator {
 
   private void showIfNew(long version) {
     if (version > readable() || !hasShownInEpoch) {
+      if (!hasShownInEpoch) {
+        codeWriter.beginEpoch();
+      }
       hasShownInEpoch = true;
       secure(version);
+      codeWriter.secured(version);
       readers.sendReaders(this::broadcast);
       serve(version);
       broadcast(new ReplicationMessage.Show(version));
@@ -251,6 +263,7 @@ final class Primary extends Replicator {
       acknowledged = version;
       store.noteServed(version);
       pipeline.settle(version);
+      held.resume(version, store, pipeline, this::later);
     }
   }
 
@@ -296,11 +309,49 @@ final class Primary extends Replicator {
       }
       return true;
     }
-    if (!isInEpoch()) {
-      return false;
+    if (!isInEpoch() || !held.isEmpty()) {
+      return held.isAmidMove() && held.add(write, receipt);
     }
     pipeline.add(write, receipt);
     return true;
+  }
+
+  @Override
+  void expectMove(Partner partner) {
+    if (partner.isPaired()) {
+      held.beginMove();
+    }
+  }
+
+  /** It is no use to hold them for replicas that are all new, and have yet to be filled. */
+  @Override
+  void succeed(Replicator last) {
+    if (last instanceof Primary former) {
+      codeWriter.succeed(former.codeWriter);
+    }
+    if (last instanceof Primary former
+        && former.partners.stream().anyMatch(each -> host.assignment().isOtherCopy(each.node))) {
+      held = former.held;
+    } else {
+      super.succeed(last);
+    }
+  }
+
+  @Override
+  void abandonHeldWrites(String reason, Executor outbox) {
+    held.abandon(reason, outbox);
+  }
+
+  @Override
+  void ticked() {
+    if (held.tick()) {
+      held.abandon(whyNoWrites(), this::later);
+    }
+  }
+
+  @Override
+  boolean isWaiting() {
+    return held.isAmidMove() || super.isWaiting();
   }
 
   /** A write waits for an epoch only if it is the decision to begin afresh. */
@@ -347,10 +398,17 @@ final class Primary extends Replicator {
     if (following.size() < partners.size()) {
       matchLogs();
     }
-    if (hasBacklog()) {
+    if (canCommit()) {
       readers.keepReadersVersions();
       pipeline.commitNext(epoch, this::replicate);
       pipeline.settle(acknowledged);
+    }
+  }
+
+  @Override
+  void afterSending() {
+    if (canChangeKey()) {
+      codeWriter.advanceKeyChange();
     }
   }
 
@@ -511,6 +569,14 @@ final class Primary extends Replicator {
 
   @Override
   boolean hasBacklog() {
+    return canCommit() || canChangeKey();
+  }
+
+  private boolean canChangeKey() {
+    return codeWriter.isChangingKey() && !pipeline.isAmidParts();
+  }
+
+  private boolean canCommit() {
     return hasShownInEpoch && pipeline.canCommit(large -> windows.tryTake(large, following));
   }
 
@@ -574,7 +640,11 @@ final class Primary extends Replicator {
       countTakenParts();
     } else {
       hasShownInEpoch = false;
+      codeWriter.endEpoch();
       acknowledged = -1;
+      if (held.isAmidMove() && !hasStopped()) {
+        pipeline.suspend(held);
+      }
       pipeline.abandon(reason);
       forgetting.abandon(reason);
     }
