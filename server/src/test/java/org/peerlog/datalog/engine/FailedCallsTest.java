@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -77,7 +78,7 @@ class FailedCallsTest {
         links.put(item, new ArrayList<>());
         while (random.nextInt(100) < 45) {
           Item next = any(random);
-          links.get(item).add(next);
+          requireNonNull(links.get(item)).add(next);
           text.append("link(%d, %d, %c).".formatted(number, next.number, next.peer));
         }
         if (random.nextInt(3) == 0) {
@@ -100,7 +101,7 @@ class FailedCallsTest {
       Set<Item> seen = new HashSet<>(Set.of(start));
       Set<Integer> found = new HashSet<>();
       for (var due = new ArrayDeque<>(seen); due.poll() instanceof Item item; ) {
-        links.get(item).stream().filter(seen::add).forEach(due::add);
+        requireNonNull(links.get(item)).stream().filter(seen::add).forEach(due::add);
         if (marks.containsKey(item)) {
           found.add(marks.get(item));
         }

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -42,7 +43,12 @@ class ResumedWalkTest {
         readers.put(maker, isOpen || random.nextInt(3) > 0 ? MAKERS : "abc" + maker);
         String list =
             String.join(
-                ", ", readers.get(maker).chars().distinct().mapToObj(Character::toString).toList());
+                ", ",
+                requireNonNull(readers.get(maker))
+                    .chars()
+                    .distinct()
+                    .mapToObj(Character::toString)
+                    .toList());
         var text = new StringBuilder(isOpen ? OPEN : RULES + ".export source to " + list + ".");
         for (int number = 0; number < 4; number++) {
           List<Part> bill = bills.computeIfAbsent(new Part(number, maker), _ -> new ArrayList<>());
@@ -58,9 +64,9 @@ class ResumedWalkTest {
       Set<String> denials = new HashSet<>();
       Set<Part> opened = new HashSet<>(Set.of(new Part(0, 'a')));
       for (var due = new ArrayDeque<>(opened); due.poll() instanceof Part assembly; ) {
-        for (Part line : bills.get(assembly)) {
+        for (Part line : requireNonNull(bills.get(assembly))) {
           rows.add(line.number + " " + line.maker + " good");
-          if (readers.get(line.maker).indexOf(assembly.maker) < 0) {
+          if (requireNonNull(readers.get(line.maker)).indexOf(assembly.maker) < 0) {
             denials.add(line.maker + " denied");
           } else if (opened.add(line)) {
             due.add(line);
@@ -86,8 +92,8 @@ class ResumedWalkTest {
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.rows()).hasSize(55).containsExactlyInAnyOrderElementsOf(usual.rows());
     assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
-    assertThat(answer.verdict().work().get("e").tuplesShipped())
-        .isEqualTo(usual.verdict().work().get("e").tuplesShipped());
+    assertThat(requireNonNull(answer.verdict().work().get("e")).tuplesShipped())
+        .isEqualTo(requireNonNull(usual.verdict().work().get("e")).tuplesShipped());
   }
 
   private static Peers besideALargeMaker(String rulesOfSmallOnes) {

@@ -1,5 +1,6 @@
 package org.peerlog.datalog.engine.collection;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,7 +62,7 @@ class DamagedSpillTest {
           @Override
           public SpillSpace.Extent store(ByteBuffer bytes) {
             int length = bytes.remaining();
-            disk.add(new Stored(area.store(bytes), length));
+            disk.add(new Stored(requireNonNull(area.store(bytes)), length));
             return disk.getLast().extent;
           }
 
