@@ -160,17 +160,6 @@ class Model:
         ]
         return any(all(issued <= day for issued in later) for _, _, day in self.revocations(part))
 
-    def hides_revocation(self, part: Part) -> bool:
-        """The rules of 0.3.0 show the revocation of a member's own part only if it cut a certificate short."""
-        number, member = part
-        ends = [row[1:3] for row in self.about(member, "certificate", number)]
-        ends += [(row[1], row[5]) for row in self.about(member, "site_certificate", member)]
-        return self.has(member, "old") and not any(
-            day <= expires and (other == standard or {other, standard} <= AS9100)
-            for standard, expires in ends
-            for _, other, day in self.revocations(part)
-        )
-
     def vetoed(self, part: Part) -> bool:
         number, member = part
         if self.has(member, "blocks") and any(day <= self.today for _, day in self.about(member, "blocked", number)):
@@ -185,8 +174,7 @@ class Model:
         certified = self.about(part[1], "part", part[0]) and held & self.accepted(part[1]) and not self.vetoed(part)
         if not suppliers and certified and held & self.accepted(self.asker) and not unknown:
             return "pass"
-        is_revoked = self.is_revoked(part) and (bool(suppliers) or not self.hides_revocation(part))
-        if is_revoked or unknown and (not suppliers or self.has_bill(part)):
+        if self.is_revoked(part) or unknown and (not suppliers or self.has_bill(part)):
             return "finding"
         waived = {
             row[1]

@@ -1,11 +1,8 @@
 # B2885: a supplier with the rules of 0.3.0 passes a revoked part
 
-- Status: open
+- Status: mended
 - Promises: P140, P150
-- Tests: files/earlier_rules_pass_a_revoked_part.py, files/earlier_rules_vouch_for_a_revoked_part.py
-- Kind: false-pass
-- Symptom: If a supplier has not run `peerlog rules upgrade`, its revoked part passes on a site certificate to another standard, and so can your product. Its own status warns of that, but your audit does not.
-- Workaround: Ask your suppliers to run `peerlog rules upgrade`. The `unknown` rows of `peerlog recalls` name those that have not.
+- Tests: EarlierRulesTest, files/earlier_rules_pass_a_revoked_part.py, files/earlier_rules_vouch_for_a_revoked_part.py
 
 ## How it showed
 
@@ -19,7 +16,7 @@ In the same way, such a maker shows a revocation only if it cut a certificate sh
 
 In those rules, a revocation ends only the site certificates to its own standard. A peer keeps its rules when its node is upgraded, and its evidence does not tell the buyer of the revocation.
 
-## Fixes, not tried
+## Fixes that were first thought of
 
 - A node of this release already derives relations for the forms. It could add the revocation to the dossier, whatever the age of its peer's rules.
 - For a maker that still runs 0.3.0, the asked node could make a finding of each part that passes only on a site certificate. That would fail sound audits too.
@@ -33,3 +30,8 @@ An independent reading of what the journal, documents and tests admitted wrote i
 - Cause: `standard-0.3.0.dl` ends a site's cover only for the revoked standard. `StandardRelease.warning` knows that, and tells only the supplier. `DossierRules` passes that peer's `evidence` on as it is.
 - Fix, for B3200 and B3210 too: the node should not wait for its owner. Where a program has the very rules of 0.3.0 for `certificate_of`, `vouched_for`, `finding` and `evidence`, let `FormRelations` derive the dossier from the present ones, and let the node keep the revocations' history whatever the rules declare.
   The journal rejected that as showing a private table. But `status` already exports "revoked on", so only its timing is new. For a *node* of 0.3.0, the origin knows the wire version: name that maker beside the verdict, as for a dead feed.
+
+## How it was mended
+
+A node now evaluates the present rules for all that `evidence` rests on, whichever release's rules its peer has (`EarlierRules`). [The journal](../earlier-rules-judge-as-the-present.md) has the options and the cost.
+`EarlierRulesTest` holds each release's audit and look ahead to the present one's, on random certificates and revocations. The form check's model has lost its exception.

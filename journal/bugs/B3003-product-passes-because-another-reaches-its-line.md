@@ -1,10 +1,8 @@
 # B3003: a product passes in `products` and `portfolio` because another product reaches its line
 
-- Status: open
+- Status: mended
 - Promises: P106, P230
-- Tests: forms/product_passes_because_another_reaches_its_line.py
-- Kind: false-pass
-- Symptom: A product passes in `products` and `portfolio` because another product reaches its line.
+- Tests: OwnAuditsTest, forms/product_passes_because_another_reaches_its_line.py
 
 ## How it showed
 
@@ -14,3 +12,8 @@ An independent test of the query core and the forms found it at 55954b78. The ca
   If a part inside PRIMER fails, the portfolio charges it to WING, although WING's audit has no such row.
 - Cause: `Bills.trace` asks whether any product's walk has reached a line, and `Containment` climbs through a holder as if its `source` went on below.
 - Fix: have the forms walk a held part's own sources, so that every form reaches the same parts. This mends B3004 too.
+
+## How it was mended
+
+A maker's `form__added_source` now says when its rules do not go on below what they add, or leave lines out, and `ProductReach` then works out what each product's own audit reaches. `ProductFindings` now judges a part once for each `Viewpoint` that some product's own audit has of it, so `portfolio` and `products` share all their code. [The journal](../one-judge-for-every-form.md) has more.
+A maker whose node is still 0.4.0 does not say so, and is climbed as before.

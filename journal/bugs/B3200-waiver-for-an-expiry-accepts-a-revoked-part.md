@@ -1,10 +1,8 @@
 # B3200: a waiver for `expired` accepts a revoked part, at such a supplier
 
-- Status: open
+- Status: mended
 - Promises: P141, P243
-- Tests: files/waiver_for_an_expiry_accepts_a_revoked_part.py
-- Kind: false-pass
-- Symptom: A waiver for `expired` accepts a revoked part, at such a supplier.
+- Tests: EarlierRulesTest, files/waiver_for_an_expiry_accepts_a_revoked_part.py
 
 ## How it showed
 
@@ -12,3 +10,7 @@ An independent reading of what the journal, documents and tests admitted found i
 
 - Steps: PIN has expired, and the buyer waives only `expired`. The maker revokes PIN. The row stays `accepted`, and DOOR passes. B2885's file speaks only of waivers with no `reasons`.
 - Cause and fix: as B2885. Those rules show a revocation only if it cut a certificate short.
+
+## How it was mended
+
+As [B2885](B2885-earlier-rules-pass-a-revoked-part.md): such a maker's evidence now has a row for each revocation. P243 has lost its exception.

@@ -64,6 +64,19 @@ def case():
             )
         if verified.returncode == 5:
             wrong.append(f"verify calls the honest record false: {verified.stdout} {verified.stderr}")
+        # An audit from after the joining has the same versions of its peers, and must be repeatable too.
+        later = ask(cluster, "acme", request)
+        repeated = ask(cluster, "acme", request | {"as_of": later["versions"], "epochs": later["epochs"]})
+        if [later["findings"], repeated["findings"]] != [0 if CONTROL else 1] * 2:
+            wrong.append(
+                f"after the joining the audit has {later['findings']} findings, and its repetition {repeated['findings']}"
+            )
+        peerlog("audit", "WING", "--record", cluster.folder / "later.json", *at, must=False)
+        cluster.down()
+        cluster.up()
+        for each_record in (record, cluster.folder / "later.json"):
+            if (checked := peerlog("verify", each_record, *at, must=False)).returncode:
+                wrong.append(f"after a restart, {each_record.name} is not verified: {checked.stdout} {checked.stderr}")
         return wrong
 
 

@@ -53,6 +53,7 @@ public final class StandardRules {
   public static List<String> releases() {
     return List.of(
         text(),
+        read("standard-0.4.0.dl"),
         read("standard-0.3.0.dl"),
         read("standard-0.3.0-early.dl"),
         read("standard-0.2.0-units.dl"),

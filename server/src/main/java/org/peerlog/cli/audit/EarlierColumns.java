@@ -1,10 +1,14 @@
 package org.peerlog.cli.audit;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.supply.form.Findings;
 
@@ -20,6 +24,8 @@ final class EarlierColumns {
           "\\A(?:(?:its bill|its maker shows no line|no bill of materials|revoked on)[^;]*+(?:;"
               + " |\\z))++");
 
+  private static final Set<String> WITH_REASONS = Set.of("Status", Findings.REASONS);
+
   private EarlierColumns() {}
 
   /** Null unless these columns are the record's, and then any that later releases have added. */
@@ -33,6 +39,11 @@ final class EarlierColumns {
       return null;
     }
     var recorded = new HashSet<>(record.rows());
+    Map<List<Object>, List<List<Object>>> byRest =
+        record.columns().containsAll(WITH_REASONS)
+            ? record.rows().stream()
+                .collect(groupingBy(row -> withoutReasons(row, record.columns())))
+            : Map.of();
     boolean isNarrower = width < columns.size();
     int status = isNarrower ? record.columns().indexOf("Status") : -1;
     int note = record.columns().indexOf("Note");
@@ -41,6 +52,45 @@ final class EarlierColumns {
         .map(row -> withPlainNote(row.subList(0, width), plainNote))
         .map(row -> withoutOpenSuppliers(row, note, recorded))
         .map(row -> withFewerReasons(row, status, recorded))
+        .map(row -> withoutLaterReasons(row, record.columns(), recorded, byRest))
+        .toList();
+  }
+
+  /**
+   * In release 0.4.0, one reason could hide another. A row with the same result stands for the
+   * recorded one that has just some of its reasons, and the words for those.
+   */
+  private static List<Object> withoutLaterReasons(
+      List<Object> row,
+      List<String> columns,
+      Set<List<Object>> recorded,
+      Map<List<Object>, List<List<Object>>> byRest) {
+    if (byRest.isEmpty() || recorded.contains(row)) {
+      return row;
+    }
+    int reasons = columns.indexOf(Findings.REASONS);
+    int status = columns.indexOf("Status");
+    for (List<Object> earlier : byRest.getOrDefault(withoutReasons(row, columns), List.of())) {
+      if (lacksSome(earlier.get(reasons), row.get(reasons), " ")
+          && (earlier.get(status).equals(row.get(status))
+              || lacksSome(earlier.get(status), row.get(status), "; "))) {
+        return earlier;
+      }
+    }
+    return row;
+  }
+
+  /** Whether the first list has some of the second's items, and no other. */
+  private static boolean lacksSome(Object some, Object all, String between) {
+    List<String> few = List.of(some.toString().split(between, -1));
+    List<String> many = List.of(all.toString().split(between, -1));
+    return few.size() < many.size() && many.containsAll(few);
+  }
+
+  private static List<Object> withoutReasons(List<Object> row, List<String> columns) {
+    return IntStream.range(0, Math.min(row.size(), columns.size()))
+        .filter(at -> !WITH_REASONS.contains(columns.get(at)))
+        .mapToObj(row::get)
         .toList();
   }
 

@@ -33,13 +33,13 @@ final class StandardUpgrade {
   private final ProgramText newest = ProgramText.newestRelease();
   private final Program installedRules;
   private final Program baseRules;
-  private final Program newestRules = Program.parse(newest.source());
+  private final Program newestRules = Program.parseAsWritten(newest.source());
 
   StandardUpgrade(String program) {
     installed = new ProgramText(program);
     base = installed.nearestRelease();
-    installedRules = Program.parse(program);
-    baseRules = Program.parse(base.source());
+    installedRules = Program.parseAsWritten(program);
+    baseRules = Program.parseAsWritten(base.source());
   }
 
   String installedText() {
@@ -62,7 +62,7 @@ final class StandardUpgrade {
     refuse(Stream.concat(changedByBoth(), clashingNames()));
     String merged = newest.rewritten(this::standardStatement) + ownPart();
     try {
-      refuse(mistakesIn(new ProgramText(merged), Program.parse(merged)));
+      refuse(mistakesIn(new ProgramText(merged), Program.parseAsWritten(merged)));
     } catch (InvalidException e) { // As when a relation that the member's rules name gains columns.
       refuse(Stream.of("under the new rules, " + e.getMessage()));
     }

@@ -41,6 +41,9 @@ public final class Program {
   private final Kinds kinds;
   private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>(2);
 
+  /** Null unless it is the result of an {@link Amendment}. */
+  private @Nullable Program unamended;
+
   /** Set once, before the program is shared. */
   private long bytes;
 
@@ -51,6 +54,11 @@ public final class Program {
     this.source = source;
     relations.forEach(relation -> this.relations.put(relation.name(), relation));
     this.indexes = List.copyOf(indexes);
+  }
+
+  Program(Program unamended, List<Relation> relations, Kinds kinds) {
+    this(unamended.source, relations, unamended.indexes, kinds);
+    this.unamended = unamended.asWritten();
   }
 
   /**
@@ -67,13 +75,24 @@ public final class Program {
     return parse(source, Strictness.NEW_TEXT);
   }
 
+  /** As {@link #parse(String)}, but never {@linkplain ProgramExtension#amended amended}. */
+  public static Program parseAsWritten(String source) {
+    return ProgramReader.read(source, Strictness.STORED_RULES);
+  }
+
   private static Program parse(String source, Strictness strictness) {
     var kept = new AtomicLong(2L * source.length());
     Program program =
         Fuel.observedBy(
-            (_, bytes) -> kept.addAndGet(bytes), () -> ProgramReader.read(source, strictness));
+            (_, bytes) -> kept.addAndGet(bytes),
+            () -> ProgramExtension.installed().amended(ProgramReader.read(source, strictness)));
     program.bytes = kept.get();
     return program;
+  }
+
+  /** Just what its text says, for whatever describes or compares texts. */
+  public Program asWritten() {
+    return unamended == null ? this : unamended;
   }
 
   /** About how much memory it takes, without its plans. */

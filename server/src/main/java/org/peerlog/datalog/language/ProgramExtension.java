@@ -20,6 +20,14 @@ public interface ProgramExtension {
     return InstalledExtension.INSTANCE;
   }
 
+  /**
+   * The program that counts for this text. An application that has shipped rules may correct them
+   * here, by an {@link Amendment}, so that no peer has to wait for its owner.
+   */
+  default Program amended(Program written) {
+    return written;
+  }
+
   /** Derived relations that may call each other, and any written one. Equal only to itself. */
   interface Group {
     Map<String, Relation> relations();

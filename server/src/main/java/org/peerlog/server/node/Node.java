@@ -37,6 +37,7 @@ import org.peerlog.peer.access.Keyrings;
 import org.peerlog.peer.access.Signers;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.config.DiskFormat;
+import org.peerlog.peer.config.JoinTimes;
 import org.peerlog.peer.config.KnownOwners;
 import org.peerlog.peer.config.NodeFolder;
 import org.peerlog.peer.config.Settings;
@@ -220,6 +221,8 @@ public final class Node implements AutoCloseable {
     parts.push(copies::retirePrimaries);
     parts.push(witnesses::announce);
     var access = new Services.Access(keyrings, providers, disclosures, clock);
+    var joinTimes = new JoinTimes(folder.root(), folder.get(), clock);
+    folder.onDirectoryChange(joinTimes::follow);
     var services =
         new Services(
             folder.address(),
@@ -232,7 +235,8 @@ public final class Node implements AutoCloseable {
             new Services.Host(
                 mesh.links(Lane.QUERY).releases(),
                 () -> machineState(data, console, mesh, diskFormat),
-                () -> TextFiles.read(folder.root().resolve(NodeFolder.AUTHORITY))),
+                () -> TextFiles.read(folder.root().resolve(NodeFolder.AUTHORITY)),
+                joinTimes::millisOf),
             () ->
                 new RecordSignature.Signer(
                     folder.credentials(),

@@ -23,8 +23,8 @@ import org.peerlog.datalog.value.Value;
  *       dropped the line that said so.
  *   <li>{@code (product, "", "has version V of N", 0, "")} and {@code "was written at T"}: the
  *       {@link Edition} of its last document.
- *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS}, {@link #RAW_IN_DOUBT} or {@link
- *       #RAW_BY_FILES}.
+ *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS}, {@link #STATES_CONTENTS},
+ *       {@link #RAW_IN_DOUBT} or {@link #RAW_BY_FILES}.
  * </ul>
  *
  * <p>Under rules that do not declare the relation, every row counts as the files'.
@@ -47,7 +47,12 @@ public final class Provenance {
   /** Marks a product whose document's statements are recorded. Release 0.2.0 kept only lines. */
   public static final String HAS_STATEMENTS = "has its statements recorded";
 
-  /** Marks a row of {@code raw} that a document without that mark, or the files, may have given. */
+  /** Marks a product whose document called parts empty for their contents, not dependencies. */
+  static final String STATES_CONTENTS = "states what its empty parts contain";
+
+  /**
+   * Marks a row of {@code raw} that a document with no statements, or the files, may have given.
+   */
   public static final String RAW_IN_DOUBT = "is raw by an unknown source";
 
   /** Marks a row of {@code raw} that would be in doubt, if the files had not given it since. */
@@ -162,6 +167,13 @@ public final class Provenance {
         .map(statement -> statement.substring(start.length()));
   }
 
+  /** Whether a release after 0.3.0 has made this statement about a product. */
+  static boolean showsALaterImport(String statement) {
+    return statement.equals(STATES_CONTENTS)
+        || statement.startsWith(HAS_VERSION)
+        || statement.startsWith(WRITTEN_AT);
+  }
+
   Edition editionOf(String product) {
     return new Edition(
         statementsAfter(HAS_VERSION, product)
@@ -187,6 +199,7 @@ public final class Provenance {
   /** Of a product that is retired. */
   public void forgetDocument(String product) {
     retract(product, HAS_STATEMENTS);
+    retract(product, STATES_CONTENTS);
     setEdition(product, Edition.UNKNOWN);
   }
 

@@ -116,6 +116,9 @@ final class RawParts {
       isRaw = false;
     } else {
       callers.forEach(product -> provenance.set(id, EMPTY, product, true));
+      callers.stream()
+          .filter(given.products()::contains)
+          .forEach(product -> provenance.set(product, Provenance.STATES_CONTENTS, FILES, true));
     }
     if (isInDoubt) {
       provenance.set(id, RAW_IN_DOUBT, FILES, isRaw);

@@ -32,9 +32,12 @@ public final class SectionOptions {
   /**
    * The certificates or waivers that a file has left out and that may have been withdrawn, with
    * tabs between them. Each has a line for each of its first two columns, and one for its last day,
-   * which may be blank.
+   * which may be blank. A fourth line may have {@link #SURELY_WITHDRAWN}.
    */
   public static final String LEFT_OUT = "left_out";
+
+  /** Marks a row that its file calls revoked, withdrawn or suspended. */
+  public static final String SURELY_WITHDRAWN = "withdrawn";
 
   /** Likewise the declarations, each with a line for its part, its maker and its topic. */
   public static final String LEFT_OUT_DECLARATIONS = "left_out_declarations";

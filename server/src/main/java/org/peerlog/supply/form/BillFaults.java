@@ -8,8 +8,9 @@ import org.peerlog.supply.form.Reason.Fault;
  * Says what is wrong with a part's bill, once the {@link Bills} have been traced.
  *
  * @param product the number of the audit's one root, or -1
+ * @param seen of the part that is being judged
  */
-record BillFaults(Bills bills, int product, boolean isComplete) {
+record BillFaults(Bills bills, int product, boolean isComplete, Viewpoint seen) {
   static final Fault NO_BILL = Reason.NO_BILL.saying("no bill of materials, and not listed as raw");
   static final Fault LOOP =
       Reason.LOOP.saying("its bill leads only round a loop, and to nothing raw");
@@ -36,7 +37,7 @@ record BillFaults(Bills bills, int product, boolean isComplete) {
   }
 
   private @Nullable Fault loop(int part) {
-    if (part == product || bills.isTraced(part)) {
+    if (part == product || bills.isTraced(part) || seen.leadsToUnreached()) {
       return null;
     }
     return isComplete
@@ -48,7 +49,7 @@ record BillFaults(Bills bills, int product, boolean isComplete) {
     if (!bills.tally().isWhole(part)) {
       return Reason.UNREAD_BILL.saying("its bill could not be read");
     }
-    return bills.unreachedLine(part) instanceof Value[] line
+    return bills.unreachedLine(part, seen) instanceof Value[] line
         ? Reason.UNREACHED_LINE.saying(
             "its bill has %.200s from %.200s, which the audit did not reach"
                 .formatted(line[0], line[1]))

@@ -193,8 +193,8 @@ final class Bills {
   }
 
   /** The first line of the part's bill that was not reached, or null if they all were. */
-  Value @Nullable [] unreachedLine(int part) {
-    int first = firstUnreached.get(part) - 1;
+  Value @Nullable [] unreachedLine(int part, Viewpoint seen) {
+    int first = seen.unreached() >= 0 ? seen.unreached() : firstUnreached.get(part) - 1;
     return first < 0 ? null : parts.row(first).values(2);
   }
 
@@ -262,6 +262,10 @@ final class Bills {
   /** The uses of the parts that are listed. */
   IntStream uses() {
     return IntStream.range(0, uses).filter(use -> parts.isListed(componentOf(use)));
+  }
+
+  int useCount() {
+    return uses;
   }
 
   int assemblyOf(int use) {

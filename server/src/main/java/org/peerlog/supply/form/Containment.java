@@ -1,5 +1,6 @@
 package org.peerlog.supply.form;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
@@ -24,6 +25,7 @@ final class Containment {
   private final Holders holders;
   private final ProductSets sets;
   private final IntUnaryOperator placeOf;
+  private final boolean climbsAll;
 
   /** By part: its set plus one once it is settled, and before that ~ its index in {@link #open}. */
   private final Ints states;
@@ -49,6 +51,17 @@ final class Containment {
       ProductSets sets,
       IntUnaryOperator placeOf,
       MemoryAccount memory) {
+    this(bills, holders, sets, placeOf, /* climbsAll= */ true, memory);
+  }
+
+  private Containment(
+      Bills bills,
+      Holders holders,
+      ProductSets sets,
+      IntUnaryOperator placeOf,
+      boolean climbsAll,
+      MemoryAccount memory) {
+    this.climbsAll = climbsAll;
     this.bills = bills;
     this.holders = holders;
     this.sets = sets;
@@ -58,6 +71,11 @@ final class Containment {
     groups = new IntStack(memory);
     toClimb = new IntStack(memory);
     found = new IntStack(memory);
+  }
+
+  /** Climbs from a part only to those whose sources have all of its own. */
+  Containment onlyWhereFollowed(MemoryAccount memory) {
+    return new Containment(bills, holders, sets, placeOf, /* climbsAll= */ false, memory);
   }
 
   /** The set of the products that are this part, or contain it. */
@@ -141,8 +159,15 @@ final class Containment {
 
   private void forEachAbove(int part, IntConsumer action) {
     for (int use = bills.newestUse(part); use != Chains.END; use = bills.olderUse(use)) {
-      action.accept(bills.assemblyOf(use));
+      if (climbsAll || holders.passesOnLines(bills.assemblyOf(use))) {
+        action.accept(bills.assemblyOf(use));
+      }
     }
-    holders.of(part).forEach(action);
+    IntList above = holders.of(part);
+    for (int i = 0; i < above.size(); i++) {
+      if (climbsAll || holders.follows(above.getInt(i))) {
+        action.accept(above.getInt(i));
+      }
+    }
   }
 }

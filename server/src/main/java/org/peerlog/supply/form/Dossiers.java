@@ -24,9 +24,18 @@ final class Dossiers extends PartRows {
   static final int SUMMARY = 0;
   private static final int LOOSE_EVIDENCE = 1;
   static final int LOOSE_LINE = 2;
+  private static final int NO_BILL = 4;
+  private static final int LINE_APART = -1;
 
   /** In place of a pack: the origin asks for these rows itself. */
   static final Row WITHHELD = Row.of(Value.of(-1));
+
+  // In place of a source and its maker; see rules.AddedSources.
+  private static final Row NOT_FOLLOWED = Row.of(Value.of(0), Value.of(0));
+  private static final Row LINES_WITHHELD = Row.of(Value.of(0), Value.of(1));
+
+  /** After a source that came from {@code source} itself. */
+  private static final Row ALL_SOURCES = Row.of(Value.of("all"));
 
   final EvidenceRows evidence;
   final Bills bills;
@@ -39,11 +48,14 @@ final class Dossiers extends PartRows {
   private final boolean looksAhead;
   private final boolean followsBills;
   private final BitSet sparse = new BitSet();
+  private final BitSet withoutBill = new BitSet();
   private final BitSet ofBothKinds = new BitSet();
   private @Nullable EvidenceRows repeatedEvidence;
   private final Row view = new Row();
   private final Row column = new Row();
   private final RowSet roots;
+  private final RowGroups linesApart;
+  private final BitSet withLinesApart = new BitSet();
   private final BitSet rootParts = new BitSet();
   private final RowSet packsOfStandards;
   private final ByteWriter makerAndPack = new ByteWriter(0);
@@ -62,6 +74,7 @@ final class Dossiers extends PartRows {
     outlook = new Outlook(memory);
     waivers = new Waivers(memory);
     roots = new RowSet(memory);
+    linesApart = new RowGroups(memory);
     packsOfStandards = new RowSet(memory);
     addLine = followsBills ? (row, part) -> bills.add(part, row) : (_, _) -> {};
   }
@@ -100,8 +113,21 @@ final class Dossiers extends PartRows {
         evidence.tally().countRow(part);
       }
       case LOOSE_LINE -> addLooseLine(part, dossier.columns(1, Bills.COLUMNS));
+      case NO_BILL -> withoutBill.set(part);
+      case LINE_APART -> {
+        linesApart.add(part, dossier.columns(1, Bills.COLUMNS));
+        withLinesApart.set(part);
+      }
       default -> {} // The query has acted on it.
     }
+  }
+
+  /** Once all rows have come: the lines that came apart count where no dossier has followed. */
+  void useLinesApart() {
+    withLinesApart.stream()
+        .filter(part -> !evidence.tally().hasCount(part))
+        .forEach(part -> linesApart.of(part).forEach(line -> addLine.accept(line, part)));
+    withLinesApart.clear();
   }
 
   /** Returns false if the column's pack is malformed. */
@@ -188,9 +214,19 @@ final class Dossiers extends PartRows {
         rootParts.set(part);
         roots.add(part, row.columns(3, 1));
       }
-      case EvidenceQuery.ADDED_SOURCE ->
-          holders.add(parts.number(row.columns(1, 2)), parts.number(row.columns(3, 2)));
+      case EvidenceQuery.ADDED_SOURCE -> addSource(parts.number(row.columns(1, 2)), row);
       default -> partIn(row);
+    }
+  }
+
+  private void addSource(int holder, Row row) {
+    if (row.hasAt(3, NOT_FOLLOWED) || row.hasAt(5, ALL_SOURCES)) {
+      holders.markNotFollowing(holder);
+    }
+    if (row.hasAt(3, LINES_WITHHELD)) {
+      holders.markWithholdingLines(holder);
+    } else if (!row.hasAt(3, NOT_FOLLOWED)) {
+      holders.add(holder, parts.number(row.columns(3, 2)));
     }
   }
 
@@ -205,6 +241,10 @@ final class Dossiers extends PartRows {
   /** Whether its maker has given a dossier that has only the evidence. */
   boolean isSparse(int part) {
     return sparse.get(part);
+  }
+
+  boolean isSaidToHaveNoBill(int part) {
+    return sparse.get(part) && withoutBill.get(part);
   }
 
   boolean isRoot(int part) {

@@ -47,7 +47,10 @@ record Evidence(
   /** Likewise, for the day from which the part's bill has a line that is not stored. */
   private static final Text BILL_CHANGES = Value.of("bill changes");
 
-  /** That row's basis, once the day has come. */
+  /** Likewise, for a part that its maker does not list, whatever its status says. */
+  private static final Text NOT_LISTED = Value.of("not listed");
+
+  /** The basis of a row about a bill's change, once the day has come. */
   private static final Text OUTDATED = Value.of("outdated");
 
   static final Row ENCODED_OUTDATED = Row.of(OUTDATED);
@@ -165,6 +168,15 @@ record Evidence(
     return meaning instanceof MakerStatus.Vouches;
   }
 
+  /** The supplier in {@code outside} that its status names, if any. */
+  @Nullable Value supplier() {
+    return switch (meaning) {
+      case MakerStatus.Vouches(String name) -> Value.of(name);
+      case MakerStatus.Objection(var _, String name) when saysBoughtOutside() -> Value.of(name);
+      default -> null;
+    };
+  }
+
   boolean vouchesFor(Value supplier) {
     return meaning instanceof MakerStatus.Vouches(String name) && name.equals(supplier.toString());
   }
@@ -209,6 +221,10 @@ record Evidence(
 
   boolean isRevocation() {
     return from.equals(REVOKED);
+  }
+
+  boolean isUnlisted() {
+    return from.equals(NOT_LISTED);
   }
 
   boolean isOutdated() {

@@ -90,8 +90,8 @@ record EvidenceQuery(
   /** No lines are fetched for a part that is said to have no bill, so its sources are. */
   private static final String ADDED_SOURCE_RULES =
       """
-      form_row(17, P, M, C, K, "", "", "", "", "") :- SPARSE, form__added_source@M(P, C, K).
-      form_row(17, P, M, C, K, "", "", "", "", "") :- SPARSE, Kind != 3, source@M(P, C, K).
+      form_row(17, P, M, C, K, "", "", "", "", "") :- SPARSE, Kind != 4, form__added_source@M(P, C, K).
+      form_row(17, P, M, C, K, all, "", "", "", "") :- SPARSE, Kind != 3, source@M(P, C, K).
       """;
 
   /** See {@link #waiverRules} for {@code SCOPE}, {@code SHOWN} and {@code WIDTH}. */

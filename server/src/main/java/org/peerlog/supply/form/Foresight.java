@@ -123,7 +123,12 @@ record Foresight(
 
   /** A waiver also ends before the first day on which the part may have a reason that it lacks. */
   Date lastDayOf(
-      Waivers.Waiver waiver, int part, Value maker, @Nullable Value supplier, List<Evidence> all) {
+      Waivers.Waiver waiver,
+      int part,
+      Value maker,
+      @Nullable Value supplier,
+      List<Evidence> all,
+      Outcome found) {
     Date last =
         outlook.originWaives(waiver, today)
             ? lastDayWhile(day -> outlook.originWaives(waiver, day))
@@ -135,7 +140,16 @@ record Foresight(
             : all.stream().flatMap(Evidence::turningDays).filter(this::isComing).sorted();
     return turningDays
         .takeWhile(day -> day.compareTo(last) <= 0)
-        .filter(day -> !waiver.accepts(reasonsOn(day, part, supplier, all, isMakerDated)))
+        .filter(
+            day -> {
+              List<Evidence> then = isMakerDated ? outlook.evidence(part, day) : all;
+              Set<Reason> reasons = reasonsOn(day, part, supplier, then, isMakerDated);
+              if (!found.has(Reason.NON_MEMBER)
+                  && hiddenFaultOn(day, then) instanceof Fault fault) {
+                reasons.add(fault.reason());
+              }
+              return !waiver.accepts(reasons);
+            })
         .findFirst()
         .map(day -> requireNonNull(Date.ofEpochDay(day.epochDay() - 1L)))
         .orElse(last);
@@ -143,12 +157,14 @@ record Foresight(
 
   /** At least the reasons that a part will have on that day, and does not have today. */
   private Set<Reason> reasonsOn(
-      Date day, int part, @Nullable Value supplier, List<Evidence> now, boolean isMakerDated) {
-    List<Evidence> then = isMakerDated ? outlook.evidence(part, day) : now;
+      Date day, int part, @Nullable Value supplier, List<Evidence> then, boolean isMakerDated) {
     Fuel.spend(STEPS_PER_DAY + (long) then.size(), 0);
     Set<Reason> found =
         then.isEmpty() ? EnumSet.of(Reason.NO_EVIDENCE) : EnumSet.noneOf(Reason.class);
     for (Evidence each : then) {
+      if (each.isUnlisted()) {
+        found.add(Reason.NOT_LISTED);
+      }
       if (isMakerDated && !each.saysBoughtOutside() && each.objection() instanceof Fault fault) {
         found.add(fault.reason());
       }
@@ -174,6 +190,15 @@ record Foresight(
       found.add(Reason.REVOKED);
     }
     return found;
+  }
+
+  /** Null unless the maker objects to something else than the part's certificates. */
+  private @Nullable Fault hiddenFaultOn(Date day, List<Evidence> then) {
+    List<Reason> objections =
+        then.stream().map(Evidence::objection).filter(Objects::nonNull).map(Fault::reason).toList();
+    return objections.isEmpty() || objections.stream().anyMatch(CertificateFaults::includes)
+        ? null
+        : CertificateFaults.on(day, then, each -> isAcceptedOn(day, each));
   }
 
   private boolean isLiftedBy(Date day, Date revoked, int part, List<Evidence> all) {
@@ -233,10 +258,13 @@ record Foresight(
   }
 
   private boolean countsOn(Date day, Evidence certificate) {
-    return certificate.holdsOn(day)
-        && (outlook.isDated(origin)
-            ? outlook.originAccepts(certificate.standard(), day)
-            : standards.isAccepted(certificate));
+    return certificate.holdsOn(day) && isAcceptedOn(day, certificate);
+  }
+
+  private boolean isAcceptedOn(Date day, Evidence certificate) {
+    return outlook.isDated(origin)
+        ? outlook.originAccepts(certificate.standard(), day)
+        : standards.isAccepted(certificate);
   }
 
   private boolean makerAcceptsOn(Date day, int part, List<Evidence> all) {

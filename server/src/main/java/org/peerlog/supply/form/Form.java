@@ -72,6 +72,14 @@ public interface Form {
         : null;
   }
 
+  default Membership membership() {
+    return saved().isMember();
+  }
+
+  default Form among(Membership members) {
+    return FormKinds.of(saved().among(members));
+  }
+
   /** What the engine is asked at a peer with the standard rules. */
   default String query() {
     return text(Waivers.COLUMNS, saved()::constantOf);

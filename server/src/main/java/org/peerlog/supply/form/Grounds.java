@@ -17,7 +17,12 @@ import org.peerlog.datalog.value.Value;
  * @param product the number of the audit's one root, or -1
  * @param rootAbove of many roots, one that contains a part, or -1. The proof then walks only that.
  */
-record Grounds(EvidenceQuery query, Dossiers dossiers, int product, IntUnaryOperator rootAbove) {
+record Grounds(
+    EvidenceQuery query,
+    Dossiers dossiers,
+    int product,
+    Viewpoint seen,
+    IntUnaryOperator rootAbove) {
   private static final int MOST_ROWS = 4;
 
   /**
@@ -40,6 +45,7 @@ record Grounds(EvidenceQuery query, Dossiers dossiers, int product, IntUnaryOper
           .min(Evidence.STEADY_ORDER)
           .ifPresent(rows::add);
     }
+    dossiers.evidence.of(part).stream().filter(Evidence::isUnlisted).limit(1).forEach(rows::add);
     for (Evidence row : rows) {
       var atom = new StringJoiner(", ", "evidence@" + query.maker() + "(", ")").add(query.part());
       Stream.of(row.values()).map(QueryText::constant).forEach(atom::add);
@@ -52,7 +58,7 @@ record Grounds(EvidenceQuery query, Dossiers dossiers, int product, IntUnaryOper
     if (outcome.waiver() instanceof Waivers.Waiver waiver) {
       body.add(dossiers.waivers.atom(waiver));
     }
-    if (dossiers.bills.unreachedLine(part) instanceof Value[] line) {
+    if (dossiers.bills.unreachedLine(part, seen) instanceof Value[] line) {
       body.add(
           "component@%s(%s, %s, %s, _, _)"
               .formatted(

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.KeyedRows;
 import org.peerlog.datalog.engine.api.Missing;
@@ -39,6 +41,7 @@ final class Judgement {
       Reason.CONFLICTING_EVIDENCE.saying("too much evidence to judge");
   private static final Fault MADE_AND_BOUGHT =
       Reason.MADE_AND_BOUGHT.saying("its maker buys this number from a non-member");
+  private static final Fault NOT_LISTED = Reason.NOT_LISTED.saying(MakerStatus.NOT_LISTED);
   private static final int STEPS_PER_PART = 20;
 
   private final EvidenceQuery query;
@@ -75,7 +78,7 @@ final class Judgement {
     parts = dossiers.parts;
     evidence = dossiers.evidence;
     bills = dossiers.bills;
-    billFaults = new BillFaults(bills, product, false);
+    billFaults = new BillFaults(bills, product, false, Viewpoint.USUAL);
     standards = dossiers.standards;
     precedence = Evidence.precedence(today, standards::isAccepted);
     foresight =
@@ -99,12 +102,13 @@ final class Judgement {
     if (query.root() instanceof Value root) {
       product = parts.reach(Row.of(root, origin)); // Even if the query ended before any row came.
     }
+    dossiers.useLinesApart();
     bills.numberLines();
     if (!isComplete()) {
       bills.listPartsOf(reasons::containsKey);
     }
     bills.trace(this::isEnd, missing.isEmpty());
-    billFaults = new BillFaults(bills, product, isComplete());
+    billFaults = new BillFaults(bills, product, isComplete(), Viewpoint.USUAL);
   }
 
   EvidenceQuery query() {
@@ -170,16 +174,16 @@ final class Judgement {
    * @param isReached whether to prove that the query's body gives the part
    */
   @Nullable String grounds(int part, Outcome outcome, boolean isReached) {
-    return grounds(part, outcome, isReached, _ -> -1);
+    return grounds(part, outcome, Viewpoint.USUAL, isReached, _ -> -1);
   }
 
   /**
    * @param rootAbove see {@link Grounds}
    */
   @Nullable String grounds(
-      int part, Outcome outcome, boolean isReached, IntUnaryOperator rootAbove) {
+      int part, Outcome outcome, Viewpoint seen, boolean isReached, IntUnaryOperator rootAbove) {
     return outcome.isSettled()
-        ? new Grounds(query, dossiers, product, rootAbove).of(part, outcome, isReached)
+        ? new Grounds(query, dossiers, product, seen, rootAbove).of(part, outcome, isReached)
         : null;
   }
 
@@ -219,18 +223,18 @@ final class Judgement {
     return evidence.lastDayOfFirstRow(part);
   }
 
-  /** The outcome of one of many roots in its own audit, by one supply. */
-  Outcome judgeAsRoot(int part, Bills.Supply supply) {
+  /** Judges the part as some of many products' own audits would. */
+  Outcome seenFrom(Viewpoint seen, int part, Supplier<Outcome> judge) {
     int usualProduct = product;
     BillFaults usualFaults = billFaults;
-    product = part;
-    billFaults = new BillFaults(bills, part, isComplete());
-    Outcome own = judgeEvidence(part);
-    Outcome outcome =
-        own.result() == Result.PASS ? own : judge(part, own, supply, parts.nameOf(part));
-    product = usualProduct;
-    billFaults = usualFaults;
-    return outcome;
+    product = seen.isProduct() ? part : product;
+    billFaults = new BillFaults(bills, product, isComplete(), seen);
+    try {
+      return judge.get();
+    } finally {
+      product = usualProduct;
+      billFaults = usualFaults;
+    }
   }
 
   boolean isSparse(int part) {
@@ -251,10 +255,10 @@ final class Judgement {
    */
   Outcome judge(int part, Outcome own, Bills.Supply supply, Value audited) {
     Value supplier = supply.nonMember();
-    if (supplier != null && isMember(supplier)) {
+    if (unaskedMember(part, supply) instanceof Value member) {
       // Nothing closes this, or a waiver from before it joined would hide its bills for good.
-      return markIfWithoutBill(
-          part, own, Outcome.finding(joined(supplier), Evidence.NONE, BLANK).from(supplier));
+      Outcome unasked = Outcome.finding(joined(member), Evidence.NONE, BLANK).from(member);
+      return markIfWithoutBill(part, own, withRevocation(part, unasked));
     }
     if (own.has(Reason.BILL_CHANGES) || own.has(Reason.UNFORESEEN)) {
       return own;
@@ -273,12 +277,23 @@ final class Judgement {
                 .settledOnlyIf(own.isSettled() && isKnown)
                 .settledOnlyIf(isComplete() || !supply.uses().isEmpty() || isProduct(part));
       }
+    } else if (query.followsBills()
+        && evidence.of(part).stream().anyMatch(Evidence::saysBoughtOutside)) {
+      // Another status of the maker's comes first.
+      List<Fault> hidden =
+          supplier != null
+              ? bought(part, own, supplier).faults()
+              : List.of(part == product ? Reason.NON_MEMBER.saying("") : MADE_AND_BOUGHT);
+      for (Fault each : hidden) {
+        outcome = outcome.and(each.reason().saying(""));
+      }
     }
     Fault stored = storedBillFault(part, own.basis(), supplier != null);
     outcome =
         withRevocation(part, outcome)
             .and(ifCertain(billFault(part, own.basis(), supplier != null)))
             .and(ifCertain(stored));
+    outcome = outcome.and(hiddenCertificateFault(part, outcome));
     outcome = waived(part, markIfWithoutBill(part, own, outcome), supplier, audited);
     // The rest of its bill may show a fault that the waiver does not accept.
     outcome =
@@ -295,12 +310,17 @@ final class Judgement {
    */
   private Outcome markIfWithoutBill(int part, Outcome own, Outcome outcome) {
     return query.followsBills()
-            && bills.tally().isWhole(part)
-            && !bills.hasLines(part)
+            && isKnownToHaveNoLine(part)
             && !Evidence.meansRaw(own.basis().basis())
             && outcome.allReasons().stream().anyMatch(Reason::isGapInBills)
         ? outcome.and(Reason.NO_BILL.saying(""))
         : outcome;
+  }
+
+  /** The lines of a sparse dossier are not asked for if it says that there are none. */
+  private boolean isKnownToHaveNoLine(int part) {
+    return !bills.hasLines(part)
+        && (bills.tally().isWhole(part) || dossiers.isSaidToHaveNoBill(part));
   }
 
   private @Nullable Fault ifCertain(@Nullable Fault fault) {
@@ -314,6 +334,32 @@ final class Judgement {
             && Evidence.revocationBy(today, evidence.of(part)) instanceof Date day
         ? outcome.and(Reason.REVOKED.saying("revoked on " + day))
         : outcome;
+  }
+
+  private @Nullable Fault hiddenCertificateFault(int part, Outcome outcome) {
+    List<Evidence> all = evidence.of(part);
+    return all.isEmpty()
+            || !evidence.isWhole(part)
+            || !standards.areOriginsKnown()
+            || outcome.has(Reason.NON_MEMBER)
+            || outcome.allReasons().stream().anyMatch(CertificateFaults::includes)
+        ? null
+        : CertificateFaults.on(today, all, standards::isAccepted);
+  }
+
+  /**
+   * A member that the part's maker buys it from and lists in {@code outside}. Where no line names a
+   * supplier, as for a spare, the maker's evidence does.
+   */
+  private @Nullable Value unaskedMember(int part, Bills.Supply supply) {
+    if (supply.nonMember() instanceof Value supplier) {
+      return isMember(supplier) ? supplier : null;
+    }
+    return evidence.of(part).stream()
+        .flatMap(row -> Stream.ofNullable(row.supplier()))
+        .filter(isMember)
+        .min(Value::compareTo)
+        .orElse(null);
   }
 
   /** Of the waivers that accept all of the outcome's reasons, takes the one that lasts longest. */
@@ -333,7 +379,8 @@ final class Judgement {
                     each,
                     foresight == null
                         ? each.until()
-                        : foresight.lastDayOf(each, part, maker, supplier, evidence.of(part))))
+                        : foresight.lastDayOf(
+                            each, part, maker, supplier, evidence.of(part), outcome)))
         .max(
             comparing(Choice::lastDay)
                 .thenComparing(each -> each.waiver().until())
@@ -355,9 +402,10 @@ final class Judgement {
         Outcome.finding(Reason.NON_MEMBER.saying(words), own.basis(), own.lastDay())
             .from(supplier)
             .settledOnlyIf(own.isSettled());
-    if (own.basis().shownBasis().equals(BLANK)) {
-      named =
-          named.and(Reason.UNKNOWN_CONTENTS.saying("")); // It needs no bill, but may have had one.
+    // It needs no bill, but may have had one. A reseller's line for the part itself is none.
+    if (own.basis().shownBasis().equals(BLANK)
+        || (!Evidence.meansRaw(own.basis().basis()) && isKnownToHaveNoLine(part))) {
+      named = named.and(Reason.UNKNOWN_CONTENTS.saying(""));
     }
     List<Evidence> all = evidence.of(part);
     Fuel.spend(STEPS_PER_PART + (long) all.size(), 0);
@@ -395,8 +443,8 @@ final class Judgement {
     }
     List<Bills.Supply> supplies = supplies(part);
     for (Bills.Supply supply : supplies) {
-      if (supply.nonMember() instanceof Value supplier && isMember(supplier)) {
-        return joined(supplier);
+      if (unaskedMember(part, supply) instanceof Value member) {
+        return joined(member);
       }
     }
     // Rows that differ in their basis have a bill if any has, and are raw only if all are.
@@ -451,6 +499,7 @@ final class Judgement {
     all.sort(Evidence.STEADY_ORDER);
     for (Evidence each : all) {
       outcome = each.saysBoughtOutside() ? outcome : outcome.and(each.objection());
+      outcome = each.isUnlisted() ? outcome.and(NOT_LISTED) : outcome;
     }
     return outcome.settledOnlyIf(hasAllCome(part) && billFaults.isCertain(first));
   }

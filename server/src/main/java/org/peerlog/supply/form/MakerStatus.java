@@ -8,6 +8,7 @@ import org.peerlog.supply.form.Reason.Fault;
 /** What the status in a maker's evidence means. This is the only place that reads its words. */
 sealed interface MakerStatus {
   String BOUGHT_OUTSIDE = "bought from non-member ";
+  String NOT_LISTED = "not listed by its maker";
   String VOUCHES = "vouches for non-member ";
 
   record Certified() implements MakerStatus {}
@@ -51,7 +52,7 @@ sealed interface MakerStatus {
             new Words(BOUGHT_OUTSIDE, Words::isOneLine, Reason.NON_MEMBER),
             new Words("standard not accepted: ", Words::isOneLine, Reason.STANDARD_NOT_ACCEPTED),
             new Words("no certificate", String::isEmpty, Reason.NO_CERTIFICATE),
-            new Words("not listed by its maker", String::isEmpty, Reason.NOT_LISTED));
+            new Words(NOT_LISTED, String::isEmpty, Reason.NOT_LISTED));
 
     private static boolean isDay(String text) {
       return text.length() == 10 && count(text, "-0123456789") == 10;

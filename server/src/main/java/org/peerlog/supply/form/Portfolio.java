@@ -127,6 +127,7 @@ final class Portfolio implements Findings {
                     judgement.grounds(
                         part,
                         each.outcome(),
+                        each.seen(),
                         products.placeOf(part) < 0,
                         inside -> products.firstWith(inside, each.products())))
             .orElse(null);

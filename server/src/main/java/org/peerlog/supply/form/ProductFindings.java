@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Date;
@@ -34,8 +35,9 @@ final class ProductFindings {
   /**
    * @param outcome may be accepted, or a pass that soon ends
    * @param products one of the {@link ProductSets}
+   * @param seen as some of those products see it
    */
-  record Finding(int part, Outcome outcome, int products) {}
+  record Finding(int part, Outcome outcome, int products, Viewpoint seen) {}
 
   ProductFindings(Judgement judgement, Products products) {
     this.judgement = judgement;
@@ -47,7 +49,9 @@ final class ProductFindings {
 
   /** The parts that may have findings. Most are left out with no object made for them. */
   IntStream suspects() {
-    return parts.listed().filter(part -> !plainlyPasses(part));
+    return parts
+        .listed()
+        .filter(part -> !plainlyPasses(part) || products.reach.mayMissLinesOf(part));
   }
 
   private boolean plainlyPasses(int part) {
@@ -63,83 +67,93 @@ final class ProductFindings {
   }
 
   List<Finding> of(int part) {
-    Outcome own = judgement.judgeEvidence(part);
-    if (!isListed(own)) {
+    if (!isListed(judgement.judgeEvidence(part)) && !products.reach.mayMissLinesOf(part)) {
       return List.of();
     }
-    var ways = new Ways(part, own);
-    int withNoLine = products.aboveHoldersOf(part);
+    Map<Viewpoint, Integer> viewpoints = products.reach.viewpointsOf(part);
+    var ways = new Ways(part);
+    int withNoLine = products.reach.of(part);
     for (Bills.Supply supply : judgement.supplies(part)) {
       int supplied = products.with(part, supply);
-      ways.judge(supply, supplied);
+      ways.judge(supply, supplied, viewpoints);
       withNoLine = sets.minus(withNoLine, supplied);
+      // No bill that could be read says which products have it in this way.
+      if (supplied == EMPTY
+          && (viewpoints.isEmpty() || !(judgement.isComplete() || supply.uses().isEmpty()))) {
+        ways.judge(supply, EMPTY, Viewpoint.USUAL);
+      }
     }
-    if (withNoLine != EMPTY) {
-      ways.judge(Bills.Supply.BY_NO_LINE, withNoLine);
-    }
-    int place = products.placeOf(part);
-    // A product's own audit finds fault with the other parts of its loop, and not with itself.
-    boolean isExempt = place >= 0 && own.faults().equals(List.of(BillFaults.LOOP));
-    int exempt = isExempt ? sets.only(place) : EMPTY;
-    List<Finding> found = new ArrayList<>(1);
-    ways.all.forEach((way, some) -> found.add(new Finding(part, way, sets.minus(some, exempt))));
-    if (isExempt) {
-      found.removeIf(each -> each.products == EMPTY);
-      found.add(new Finding(part, judgement.passing(part, own.basis(), own.lastDay()), exempt));
-    }
-    found.removeIf(each -> !isListed(each.outcome));
-    return found;
+    ways.judge(Bills.Supply.BY_NO_LINE, withNoLine, viewpoints);
+    return ways.all.values().stream().filter(each -> isListed(each.outcome)).toList();
+  }
+
+  private Outcome ownOutcome(int part, Viewpoint seen) {
+    return judgement.seenFrom(seen, part, () -> judgement.judgeEvidence(part));
   }
 
   /** The outcomes of one part, each with the products that have it. */
   private final class Ways {
-    final Map<Outcome, Integer> all = new LinkedHashMap<>(2);
+    final Map<Outcome, Finding> all = new LinkedHashMap<>(2);
     private final int part;
-    private final Outcome own;
 
-    Ways(int part, Outcome own) {
+    Ways(int part) {
       this.part = part;
-      this.own = own;
+    }
+
+    void judge(Bills.Supply supply, int supplied, Map<Viewpoint, Integer> viewpoints) {
+      viewpoints.forEach(
+          (seen, some) -> {
+            int both = sets.intersection(supplied, some);
+            if (both != EMPTY) {
+              judge(supply, both, seen);
+            }
+          });
     }
 
     /**
      * @param supplied the products that have the part by this supply
      */
-    void judge(Bills.Supply supply, int supplied) {
+    void judge(Bills.Supply supply, int supplied, Viewpoint seen) {
+      Outcome own = ownOutcome(part, seen);
       if (own.result() == Result.PASS) {
-        add(own, supplied);
+        add(own, supplied, seen);
         return;
       }
-      Outcome usual = judgement.judge(part, own, supply, BLANK);
+      Function<Value, Outcome> inAuditOf =
+          product ->
+              judgement.seenFrom(seen, part, () -> judgement.judge(part, own, supply, product));
+      Outcome usual = inAuditOf.apply(BLANK);
       List<Value> named = judgement.productsWithWaiversOf(part);
       if (!named.isEmpty() && supplied == EMPTY) {
         // The bills that are missing may show it to be only in products that waive it.
-        add(usual.settledOnlyIf(judgement.isComplete()), supplied);
+        add(usual.settledOnlyIf(judgement.isComplete()), supplied, seen);
         return;
       }
       Map<Outcome, List<Integer>> scoped = new LinkedHashMap<>(0);
       for (Value product : named) {
         int place = products.placeOf(parts.find(product, judgement.origin()));
         if (place >= 0 && sets.has(supplied, place)) {
-          Outcome outcome = judgement.judge(part, own, supply, product);
-          scoped.computeIfAbsent(outcome, _ -> new ArrayList<>(1)).add(place);
+          scoped.computeIfAbsent(inAuditOf.apply(product), _ -> new ArrayList<>(1)).add(place);
         }
       }
       if (!scoped.isEmpty()) {
         scoped.remove(usual);
-        scoped.forEach((outcome, places) -> add(outcome, setOf(places)));
+        scoped.forEach((outcome, places) -> add(outcome, setOf(places), seen));
         List<Integer> excepted = scoped.values().stream().flatMap(List::stream).toList();
         int rest = sets.minus(supplied, setOf(excepted));
         if (rest != EMPTY) {
-          add(usual, rest);
+          add(usual, rest, seen);
         }
       } else {
-        add(usual, supplied);
+        add(usual, supplied, seen);
       }
     }
 
-    private void add(Outcome outcome, int some) {
-      all.merge(outcome, some, sets::union);
+    private void add(Outcome outcome, int some, Viewpoint seen) {
+      all.merge(
+          outcome,
+          new Finding(part, outcome, some, seen),
+          (first, _) -> new Finding(part, outcome, sets.union(first.products, some), first.seen));
     }
 
     private int setOf(List<Integer> places) {

@@ -157,23 +157,8 @@ final class ProductResults implements Findings {
           failing = sets.union(failing, each.products());
         }
       }
-      int place = products.placeOf(part);
-      hasStrayFinding |= isFinding && !isInAny && place < 0;
-      if (place < 0) {
-        return failing;
-      }
-      int itself = sets.only(place);
-      return failsItsOwnAudit(part, place)
-          ? sets.union(failing, itself)
-          : sets.minus(failing, itself);
-    }
-
-    private boolean failsItsOwnAudit(int part, int place) {
-      return judgement.supplies(part).stream()
-          .anyMatch(
-              supply ->
-                  sets.has(products.with(part, supply), place)
-                      && fails(judgement.judgeAsRoot(part, supply)));
+      hasStrayFinding |= isFinding && !isInAny;
+      return failing;
     }
 
     private static boolean fails(Outcome outcome) {

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
@@ -89,6 +90,21 @@ final class ProductSets {
     forEachWord(set, this::addWord);
     forEachWord(other, (index, word) -> words[index] &= ~word);
     return encode();
+  }
+
+  int intersection(int one, int other) {
+    return minus(one, minus(one, other));
+  }
+
+  /** Each set is found first, since finding one may make sets of its own. */
+  int unionOf(IntList some, IntUnaryOperator setOf) {
+    for (int i = 0; i < some.size(); i++) {
+      var _ = setOf.applyAsInt(some.getInt(i));
+    }
+    for (int i = 0; i < some.size(); i++) {
+      add(setOf.applyAsInt(some.getInt(i)));
+    }
+    return finish();
   }
 
   boolean has(int set, int place) {

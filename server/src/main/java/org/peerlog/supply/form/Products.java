@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.engine.collection.Longs;
 import org.peerlog.datalog.engine.collection.RowLog;
@@ -24,6 +22,7 @@ final class Products {
   private static final byte[] SEPARATOR = {',', ' '};
 
   final ProductSets sets;
+  final ProductReach reach;
 
   private final Bills bills;
   private final Holders holders;
@@ -57,6 +56,7 @@ final class Products {
     }
     sets = new ProductSets(parts.length, memory);
     containment = new Containment(bills, holders, sets, this::placeOf, memory);
+    reach = new ProductReach(judgement, containment, sets, this::placeOf, memory);
   }
 
   /** In quotes if it could otherwise be taken for two, and shortened if it then fits no text. */
@@ -87,37 +87,22 @@ final class Products {
     return containment;
   }
 
-  /** The products that have the part by this supply, at any depth, or are that part. */
+  /** The products whose audits have the part by this supply, at any depth, or are of that part. */
   int with(int part, Bills.Supply supply) {
-    int above = withAny(supply.uses(), bills::assemblyOf);
+    int above = sets.unionOf(supply.uses(), use -> reach.of(bills.assemblyOf(use)));
+    above = holders.isAllFollowed() ? above : sets.intersection(above, reach.of(part));
     return placeOf(part) >= 0 && supply.nonMember() == null
         ? sets.union(above, sets.only(placeOf(part)))
         : above;
   }
 
-  /** The products that contain one of the part's {@link Holders}. */
-  int aboveHoldersOf(int part) {
-    return withAny(holders.of(part), holder -> holder);
-  }
-
-  /** The first product that contains the part, if possible among some. It is a part, or -1. */
+  /** The first product whose audit has the part, if possible among some. It is a part, or -1. */
   int firstWith(int part, int some) {
-    int all = containment.productsWith(part);
-    int both = sets.minus(all, sets.minus(all, some));
+    int all = reach.of(part);
+    int both = sets.intersection(all, some);
     var places = new IntArrayList();
     sets.forEach(both == ProductSets.EMPTY ? all : both, places::add);
     return places.isEmpty() ? -1 : parts[places.getInt(0)];
-  }
-
-  /** Climbs first, since a climb makes sets of its own. */
-  private int withAny(IntList some, IntUnaryOperator assemblyOf) {
-    for (int i = 0; i < some.size(); i++) {
-      var _ = containment.productsWith(assemblyOf.applyAsInt(some.getInt(i)));
-    }
-    for (int i = 0; i < some.size(); i++) {
-      sets.add(containment.productsWith(assemblyOf.applyAsInt(some.getInt(i))));
-    }
-    return sets.finish();
   }
 
   /**

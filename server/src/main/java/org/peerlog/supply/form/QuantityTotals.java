@@ -47,9 +47,9 @@ import org.peerlog.datalog.value.Value;
  * inside have none either if the part's bill is for another unit than its lines have, or if it
  * comes both from its maker and from a non-member.
  *
- * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such
- * a part. Any other could contain anything, and so then no part has a total. So could one from a
- * member that its buyer lists in {@code outside}, whatever the buyer says of it.
+ * <p>Every part must be raw, or be bought only from non-members and have no bill, or have a bill
+ * that leads to such a part. Any other could contain anything, and so then no part has a total. So
+ * could one from a member that its buyer lists in {@code outside}, whatever the buyer says of it.
  */
 final class QuantityTotals extends PartRows implements Summary {
   /** For a total of any length, a few ints, and a place in the sort. */
@@ -365,7 +365,8 @@ final class QuantityTotals extends PartRows implements Summary {
   private int withUnknownContents() {
     var traced = new BitSet();
     var waiting =
-        IntArrayList.toList(all().filter(part -> raw.get(part) || !fromMembers.get(part)));
+        IntArrayList.toList(
+            all().filter(part -> raw.get(part) || !(fromMembers.get(part) || hasOtherParts(part))));
     while (!waiting.isEmpty()) {
       int part = waiting.popInt();
       if (!traced.get(part) && unseenBill(part) == null) {
@@ -396,6 +397,16 @@ final class QuantityTotals extends PartRows implements Summary {
 
   private boolean hasBill(int part) {
     return linesIn.newest(part) != Chains.END;
+  }
+
+  /** A reseller's line for the part itself is no bill. */
+  private boolean hasOtherParts(int part) {
+    for (int line = linesIn.newest(part); line != Chains.END; line = linesIn.older(line)) {
+      if (components.get(line) != part) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void assembliesOf(int part, IntConsumer each) {

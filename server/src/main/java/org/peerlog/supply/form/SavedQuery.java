@@ -17,7 +17,6 @@ import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Numeric;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
-import org.peerlog.supply.feed.MemberNames;
 
 /**
  * One entry of {@code saved-queries.json}, with a value for each parameter. Each value becomes a
@@ -34,8 +33,7 @@ public final class SavedQuery {
   private final String name;
   private final JsonNode fields;
   private final Map<String, Value> values;
-  private final Directory members;
-  private final MemberNames isMember;
+  private final Membership isMember;
 
   /** The name of its first text parameter, if it has one. */
   private final @Nullable String subject;
@@ -46,8 +44,7 @@ public final class SavedQuery {
   SavedQuery(JsonNode savedQueries, String name, Map<String, Value> values, Directory members) {
     this.name = name;
     this.values = values;
-    this.members = members;
-    isMember = new MemberNames(members);
+    isMember = new Membership(members);
     shapes = new ConcurrentHashMap<>();
     String id = SUFFIX.matcher(name).replaceFirst("");
     fields =
@@ -74,19 +71,21 @@ public final class SavedQuery {
         parameters.stream().filter(each -> value(each) instanceof Text).findFirst().orElse(null);
   }
 
-  private SavedQuery(SavedQuery like, Map<String, Value> values) {
+  private SavedQuery(SavedQuery like, Map<String, Value> values, Membership isMember) {
     this.values = values;
+    this.isMember = isMember;
     name = like.name;
     fields = like.fields;
-    members = like.members;
-    isMember = like.isMember;
     subject = like.subject;
-    shapes = like.shapes;
+    shapes =
+        isMember.directory().equals(like.isMember.directory())
+            ? like.shapes
+            : new ConcurrentHashMap<>();
   }
 
   /** Null if more than its subject differs. */
   @Nullable SavedQuery withSubjectOf(Map<String, Value> others, Directory directory) {
-    if (!directory.equals(members) || !others.keySet().equals(values.keySet())) {
+    if (!directory.equals(isMember.directory()) || !others.keySet().equals(values.keySet())) {
       return null;
     }
     for (Map.Entry<String, Value> each : others.entrySet()) {
@@ -94,7 +93,11 @@ public final class SavedQuery {
         return null;
       }
     }
-    return new SavedQuery(this, others);
+    return new SavedQuery(this, others, isMember);
+  }
+
+  SavedQuery among(Membership members) {
+    return new SavedQuery(this, values, members);
   }
 
   String name() {
@@ -119,7 +122,7 @@ public final class SavedQuery {
     return values.containsKey(parameter);
   }
 
-  MemberNames isMember() {
+  Membership isMember() {
     return isMember;
   }
 
@@ -159,7 +162,7 @@ public final class SavedQuery {
 
   private String replacement(String token, UnaryOperator<String> term) {
     if (token.equals("$members")) {
-      return members.peers().stream()
+      return isMember.directory().peers().stream()
           .map(peer -> "is_member(" + QueryText.constant(peer.name()) + ").")
           .collect(joining(" "));
     }

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -52,6 +55,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private final String origin;
   private final BooleanSupplier isLate;
   private volatile Queries.@Nullable Client client;
+  private Set<String> alsoNamed = Set.of();
   private Summary summary;
   private long takenBytes;
   private long parts;
@@ -209,6 +213,21 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
   }
 
+  /** The verdict will name these members too, with version 0 if nothing of theirs was read. */
+  public SummaryAnswer naming(Set<String> members) {
+    alsoNamed = members;
+    return this;
+  }
+
+  private Map<String, Long> versionsOf(Verdict verdict) {
+    if (alsoNamed.isEmpty()) {
+      return verdict.versions();
+    }
+    var all = new TreeMap<>(verdict.versions());
+    alsoNamed.forEach(member -> all.putIfAbsent(member, 0L));
+    return all;
+  }
+
   private void deliver(Verdict verdict) {
     List<Missing> missing = new ArrayList<>(verdict.missing());
     long delivered = 0;
@@ -250,7 +269,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     client()
         .verdict(
             new Verdict(
-                missing, verdict.versions(), stats, verdict.work(), summary.isOrdered(), judged));
+                missing, versionsOf(verdict), stats, verdict.work(), summary.isOrdered(), judged));
   }
 
   private static final class Counts {

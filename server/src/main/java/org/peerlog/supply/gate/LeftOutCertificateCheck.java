@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -31,8 +32,8 @@ import org.peerlog.supply.rules.StandardRelease;
  *
  * <p>Invariant: such a row's part is covered only if another certificate of its own holds. The node
  * keeps the rows until the register is replaced, so that no later write brings other cover. A
- * part's number counts in any spelling. A site certificate or a waiver that is left out may not
- * stay because it was stored earlier.
+ * part's number counts in any spelling, and with a slip if the row is called withdrawn, as no draft
+ * is. A site certificate or a waiver that is left out may not stay because it was stored earlier.
  */
 final class LeftOutCertificateCheck implements GateCheck {
   private static final String KEPT = "left_out_certificate";
@@ -80,18 +81,34 @@ final class LeftOutCertificateCheck implements GateCheck {
     for (int place = 0; place < sections.size(); place++) {
       var file = new Origin(place, 0);
       String relation = sections.get(place).relation();
-      List<Value[]> rows = leftOutOf(sections.get(place));
+      List<Value[]> rows = leftOutOf(sections.get(place), _ -> true);
       if (!relation.equals(CERTIFICATE)) {
         rows.forEach(row -> checkNotStored(write, relation, row, file, notes));
         continue;
       }
       forEachRespelt(
           write, rows, write.touched::searchKnown, row -> checkNew(write, row, file, notes));
-      for (Value[] row : rows) {
+      List<Value[]> meant = new ArrayList<>(rows);
+      forEachNear(
+          write,
+          LookAlikes.bySlips(write.staged),
+          leftOutOf(sections.get(place), SectionOptions.SURELY_WITHDRAWN::equals).stream()
+              .filter(row -> !write.after.isInUse(row[0]))
+              .toList(),
+          write.touched::searchKnown,
+          (one, other) ->
+              Spelling.isOneSlipApart(one, other) || Spelling.isOneSwapApart(one, other),
+          meant::add);
+      for (Value[] row : meant) {
         checkNew(write, row, file, notes);
         if (keeps && SizeLimits.textBytes(row, row.length) <= SizeLimits.ROW_TEXT_BYTES) {
           write.history.add(KEPT, row);
         }
+      }
+      if (!keeps && !rows.isEmpty()) {
+        notes.warnOnce(
+            "your rules can't keep the certificates that the mapping leaves out, so a later write"
+                + " that covers their parts is not checked; run `peerlog rules upgrade`");
       }
     }
   }
@@ -120,9 +137,24 @@ final class LeftOutCertificateCheck implements GateCheck {
    */
   private static void forEachRespelt(
       Proposal write, List<Value[]> rows, LookAlikes.Names parts, Consumer<Value[]> action) {
-    if (rows.isEmpty()) {
-      return;
+    if (!rows.isEmpty()) {
+      forEachNear(
+          write,
+          LookAlikes.bySkeleton(write.staged),
+          rows,
+          parts,
+          (one, other) -> !one.equals(other) && TouchedParts.mayBeOne(one, other),
+          action);
     }
+  }
+
+  private static void forEachNear(
+      Proposal write,
+      LookAlikes names,
+      List<Value[]> rows,
+      LookAlikes.Names parts,
+      BiPredicate<String, String> areNear,
+      Consumer<Value[]> action) {
     Map<Value, List<Value[]>> unlisted =
         rows.stream()
             .filter(row -> !write.after.has(StandardTables.PART, row[0]))
@@ -130,11 +162,9 @@ final class LeftOutCertificateCheck implements GateCheck {
     if (unlisted.isEmpty()) {
       return;
     }
-    var names = LookAlikes.bySkeleton(write.staged);
     unlisted.keySet().forEach(name -> names.add(name, null));
     names.offer(parts);
-    RowSorter pairs =
-        names.pairs((one, other) -> !one.equals(other) && TouchedParts.mayBeOne(one, other));
+    RowSorter pairs = names.pairs(areNear);
     for (var each = new KeyGroups(pairs.sorted(), 2); each.hasNext(); ) {
       Value[] pair = each.takeFirst().row();
       for (Value[] row : unlisted.getOrDefault(pair[0], List.of())) {
@@ -181,12 +211,15 @@ final class LeftOutCertificateCheck implements GateCheck {
     }
   }
 
-  private static List<Value[]> leftOutOf(Section section) {
+  /**
+   * @param hasMark tests an entry's fourth line
+   */
+  private static List<Value[]> leftOutOf(Section section, Predicate<String> hasMark) {
     List<Value[]> rows = new ArrayList<>();
     for (String entry :
         section.options().getOrDefault(SectionOptions.LEFT_OUT, "").split("\t", -1)) {
-      String[] fields = (entry + "\n\n").split("\n", -1);
-      if (!fields[0].isEmpty()) {
+      String[] fields = (entry + "\n\n\n").split("\n", -1);
+      if (!fields[0].isEmpty() && hasMark.test(fields[3])) {
         rows.add(new Value[] {Value.of(fields[0]), Value.of(fields[1]), Value.of(fields[2])});
       }
     }

@@ -14,14 +14,15 @@ import org.peerlog.supply.gate.Coverage.Revocation;
 
 /**
  * The tables in which the node keeps what a revocation needs from earlier writes. It reads them as
- * they were before this write. Rules of release 0.3.0 lack them, and then nothing is kept.
+ * they were before this write. Rules of release 0.3.0 lack them, and then the {@link
+ * MissingHistory} refuses what it could not follow.
  */
 record RevocationHistory(Proposal write) {
   static final String REVOCATIONS = "former_revocation";
   static final String CERTIFICATES = "former_certificate";
   static final String NUMBERS = "former_number";
 
-  private boolean exists() {
+  boolean exists() {
     return StandardTables.columnNames(write.before.rules(), NUMBERS)
             .equals(List.of("number", "part"))
         && StandardTables.columnNames(write.before.rules(), REVOCATIONS).size() == 3
@@ -98,15 +99,6 @@ record RevocationHistory(Proposal write) {
         if (revoked.has(part) || departed.has(part)) {
           add(NUMBERS, pair.row()[1], pair.row()[0]);
         }
-      }
-    }
-  }
-
-  void clear() {
-    for (String table :
-        exists() ? List.of(REVOCATIONS, CERTIFICATES, NUMBERS) : List.<String>of()) {
-      for (RowCursor rows = write.after.all(table); rows.next(); ) {
-        write.history.remove(table, rows.row());
       }
     }
   }

@@ -27,6 +27,7 @@ public final class SlipGate {
       List.of(
           new TitleCheck(),
           new ShortBillCheck(),
+          new LostBillCheck(),
           new ShortProductListCheck(),
           new WithdrawalCheck(),
           new UnitCheck(),

@@ -76,6 +76,6 @@ public final class StrayBills {
   }
 
   private static boolean isKeptIn(Program rules) {
-    return StandardRelease.declares(rules, TABLE, "[assembly: text]");
+    return StandardRelease.storesStrayBills(rules);
   }
 }

@@ -23,8 +23,8 @@ import org.peerlog.supply.gate.Coverage.Revocation;
 
 /**
  * Invariant: unless withdrawals are allowed, no series of writes frees a part of a revocation that
- * still counts, under any of its numbers, except by a really new certificate, or by erasing all of
- * the peer's parts row by row.
+ * still counts, under any of its numbers, except by a really new certificate. Only a peer that has
+ * no parts may have its history removed, by naming those rows, as it must to take other rules.
  *
  * <p>A revocation <i>counts</i> until a later certificate lifts it, and after that while it ends
  * one that would hold. It may leave with its part, and is then kept in the {@link
@@ -45,12 +45,8 @@ final class WithdrawalCheck implements GateCheck {
   @Override
   public void check(Proposal write, LoadNotes notes) {
     var run = new Run(write, new RevocationHistory(write), notes);
-    if (erasesThePeer(write)) {
-      run.history.clear();
-      return;
-    }
     for (String table : ONLY_GROWING) {
-      if (write.staged.removed(table).next()) {
+      if (write.staged.removed(table).next() && !isBeingCleared(write)) {
         run.refuse(write.request.firstSectionOf(table), "this would remove rows of " + table);
       }
     }
@@ -63,13 +59,16 @@ final class WithdrawalCheck implements GateCheck {
       run.checkRevokedParts();
       run.checkReturningParts();
       run.checkRenumberedParts();
+      if (!run.history.exists()) {
+        new MissingHistory(run).check();
+      }
     } catch (PeerState.UnansweredException e) {
       run.refuse(null, String.valueOf(e.getMessage()));
     }
   }
 
   /** By naming each row. Empty files may be an export that failed, so they do not count. */
-  private static boolean erasesThePeer(Proposal write) {
+  private static boolean isBeingCleared(Proposal write) {
     return write.request.options().way() == WayIn.FACTS
         && Stream.of(PART, BOM).noneMatch(write.after::hasRules)
         && Stream.of(PART, RAW, BOM, CERTIFICATE, REVOKED)
@@ -78,8 +77,9 @@ final class WithdrawalCheck implements GateCheck {
                     StandardTables.fits(write.after.rules(), table) && !write.after.hasRows(table));
   }
 
-  private record Run(Proposal write, RevocationHistory history, LoadNotes notes) {
+  record Run(Proposal write, RevocationHistory history, LoadNotes notes) {
     void checkRevokedParts() {
+      var successors = new Successors(write);
       for (var pairs = new KeyGroups(write.touched.besideRevoked(), 2); pairs.hasNext(); ) {
         Value[] pair = pairs.takeFirst().row();
         Set<Revocation> stored = Coverage.revocationsOf(write.before, pair[0]);
@@ -97,9 +97,24 @@ final class WithdrawalCheck implements GateCheck {
           }
         }
         if (isOnePart && write.touched.mayChangeCertificates()) {
+          stored.forEach(each -> checkSuccessors(each, !left.contains(each), successors));
           stored.stream().filter(left::contains).forEach(this::checkStillHeeded);
           left.addAll(stored);
           checkRegister(pair[0], left);
+        }
+      }
+    }
+
+    private void checkSuccessors(Revocation revocation, boolean leaves, Successors successors) {
+      for (Value number : successors.of(revocation, leaves)) {
+        if (Coverage.revocationsOf(write.after, number).isEmpty()
+            && !isLifted(revocation, number)
+            && !isLifted(revocation, revocation.part())) {
+          refuse(
+              originOf(number),
+              ("this would lift %s, if the new number \"%s\" is that part's, as its certificate or"
+                      + " its place in a bill suggests; if so, revoke it under that number too")
+                  .formatted(describe(revocation), write.quote(number, originOf(number))));
         }
       }
     }
@@ -228,12 +243,12 @@ final class WithdrawalCheck implements GateCheck {
           || new Coverage(peer, part).held.stream().anyMatch(this::lasts);
     }
 
-    private boolean isLifted(Revocation revocation, Value part) {
+    boolean isLifted(Revocation revocation, Value part) {
       return Coverage.registered(write.after, write.after.facts(), part).stream()
           .anyMatch(each -> lifts(each, revocation));
     }
 
-    private boolean lifts(Certificate certificate, Revocation revocation) {
+    boolean lifts(Certificate certificate, Revocation revocation) {
       return certificate.from().compareTo(revocation.day()) > 0
           && certificate.from().compareTo(write.today) <= 0
           && certificate.lastsTo(certificate.from())
@@ -321,7 +336,7 @@ final class WithdrawalCheck implements GateCheck {
           : write.request.firstSectionOf(BOM);
     }
 
-    private String describe(Revocation revocation) {
+    String describe(Revocation revocation) {
       return "the revocation of %s to %s on %s"
           .formatted(
               write.quote(revocation.part()),

@@ -25,7 +25,7 @@ public record InstallGuard(boolean mayWiden, boolean mayDiscardOwnRules) impleme
   public void check(Program installed, Program next, BooleanSupplier hasFacts) {
     if (!mayWiden) {
       refuse(
-          Widening.between(installed, next),
+          Widening.between(installed.asWritten(), next.asWritten()),
           "widens_exports",
           "these rules would let more be read of %s, by a wider export, a looser mode, or a rule"
               + " that shows more of what their readers can't read",

@@ -6,50 +6,100 @@ import static java.util.stream.Collectors.toSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Rewrite;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Literal.Atom;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.ast.Term;
+import org.peerlog.datalog.language.error.Span;
+import org.peerlog.datalog.value.Value;
 
 /**
  * Derives what a peer's own rules for {@code source} add to its bills. Of the usual pair of rules,
  * one for a link and one for all below it, it takes only the first. The origin climbs the rest, so
  * the rows do not grow with all that is below each link.
  *
- * <p>Invariant: every row is a row of {@code source}.
+ * <p>Invariant: the origin can tell just which sources a part has. So two rows with numbers in
+ * place of a source and its maker mark rules of other kinds. {@code 0, 0} says that the rows are
+ * all that those rules give, and what is inside them is no source for that. {@code 0, 1} says that
+ * the part's lines are none either. Every other row is a row of {@code source}.
  */
 final class AddedSources {
+  private static final Span NOWHERE = new Span(0, 0);
+
   private AddedSources() {}
 
+  /** With no marks, for a form that goes on into all that these give. */
   static List<Rule> rules(Relation source, String name) {
+    return renamed(linksOf(source), name).toList();
+  }
+
+  /**
+   * @param mayShowLinks false if the rows may not tell which sources are direct
+   */
+  static List<Rule> markedRules(Relation source, String name, boolean mayShowLinks) {
+    List<Rule> own = source.rules().stream().filter(rule -> !DatedRules.isStandard(rule)).toList();
+    if (!DatedRules.hasStandardRules(source) || (!own.isEmpty() && !mayShowLinks)) {
+      List<Term> columns = List.of(variable("A"), variable("P"), variable("M"));
+      var all =
+          new Rule(
+              new Atom(name, null, columns, NOWHERE),
+              List.of(new Atom(source.name(), null, columns, NOWHERE)));
+      return List.of(all, mark(name, 0), mark(name, 1));
+    }
+    Set<Rule> followed =
+        own.stream().flatMap(rule -> Stream.ofNullable(linkFollowedBy(rule))).collect(toSet());
+    List<Rule> links = linksOf(source);
+    return links.stream().map(Rewrite::shapeOf).allMatch(followed::contains)
+        ? renamed(links, name).toList()
+        : Stream.concat(renamed(own, name), Stream.of(mark(name, 0))).toList();
+  }
+
+  /** Its own rules, but for those that pass on the sources of what another rule gives. */
+  private static List<Rule> linksOf(Relation source) {
     Set<Rule> shapes = source.rules().stream().map(Rewrite::shapeOf).collect(toSet());
     return source.rules().stream()
-        .filter(rule -> !DatedRules.isStandard(rule) && !onlyFollowsALink(rule, shapes))
-        .map(
-            rule ->
-                new Rule(
-                    new Atom(name, null, rule.head().arguments(), rule.head().span()), rule.body()))
+        .filter(rule -> !DatedRules.isStandard(rule) && !shapes.contains(linkFollowedBy(rule)))
         .toList();
   }
 
-  /** Whether it passes on the sources of a part that one of those rules gives as a source. */
-  private static boolean onlyFollowsALink(Rule rule, Set<Rule> shapes) {
+  private static Stream<Rule> renamed(List<Rule> rules, String name) {
+    return rules.stream()
+        .map(
+            rule ->
+                new Rule(
+                    new Atom(name, null, rule.head().arguments(), rule.head().span()),
+                    rule.body()));
+  }
+
+  private static Rule mark(String name, int number) {
+    List<Term> row =
+        List.of(variable("A"), new Term.Constant(Value.of(0)), new Term.Constant(Value.of(number)));
+    return new Rule(new Atom(name, null, row, NOWHERE), List.of());
+  }
+
+  private static Term variable(String name) {
+    return new Term.Variable(name, NOWHERE);
+  }
+
+  /** If it passes on the sources of some parts: the shape of the rule that would give those. */
+  private static @Nullable Rule linkFollowedBy(Rule rule) {
     Atom head = rule.head();
     List<Literal> body = rule.body();
     if (body.isEmpty() || !(body.getLast() instanceof Atom last) || !passesOn(rule, last)) {
-      return false;
+      return null;
     }
     List<Term> link =
         List.of(
             head.arguments().getFirst(),
             last.arguments().getFirst(),
             requireNonNullElse(last.peer(), new Term.Self()));
-    var giving =
+    return Rewrite.shapeOf(
         new Rule(
-            new Atom(head.relation(), null, link, head.span()), body.subList(0, body.size() - 1));
-    return shapes.contains(Rewrite.shapeOf(giving));
+            new Atom(head.relation(), null, link, head.span()), body.subList(0, body.size() - 1)));
   }
 
   /** Whether the rule gives the last call's answers as they are. */

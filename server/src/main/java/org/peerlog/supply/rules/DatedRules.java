@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Rewrite;
 import org.peerlog.datalog.language.ast.Export;
@@ -59,7 +58,7 @@ final class DatedRules {
 
   /** Under these, an auditor can foresee from a part's certificates on which days it passes. */
   private static final List<Program> STANDARD =
-      StandardRules.releases().stream().map(FormRelations::parseForFree).toList();
+      Fuel.paidBy((_, _) -> {}, EarlierRules::everyVersion);
 
   private final Program program;
   private final Set<String> dated = new HashSet<>();
@@ -181,8 +180,17 @@ final class DatedRules {
 
   boolean hasOnlyStandardRules(String name) {
     return program.relation(name) instanceof Relation relation
-        && relation.declaration() == null
+        && hasStandardRules(relation)
         && relation.rules().stream().allMatch(DatedRules::isStandard);
+  }
+
+  /** Whether it stores no facts, and has all of the present standard rules for its name. */
+  static boolean hasStandardRules(Relation relation) {
+    List<Rule> shapes = relation.rules().stream().map(Rewrite::shapeOf).toList();
+    return relation.declaration() == null
+        && rulesOf(STANDARD.getFirst(), relation.name())
+            .map(Rewrite::shapeOf)
+            .allMatch(shapes::contains);
   }
 
   private static Stream<Rule> rulesOf(Program program, String name) {

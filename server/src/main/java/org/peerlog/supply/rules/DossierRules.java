@@ -2,18 +2,24 @@ package org.peerlog.supply.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Rewrite;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Literal.Aggregate;
 import org.peerlog.datalog.language.ast.Modes;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.language.error.Span;
 import org.peerlog.datalog.value.Pack;
 
 /**
@@ -27,6 +33,9 @@ import org.peerlog.datalog.value.Pack;
  * 3  nothing: the part has a bill, for which the origin must ask by itself
  * 4  nothing: it has none
  * </pre>
+ *
+ * <p>Where the evidence rests on another peer, {@link #RECALL} also gives each line by itself, with
+ * the maker's name as its kind. So the lines can be climbed even if that peer is silent.
  *
  * <p>Invariant: a dossier has the export of {@code evidence}, and holds another relation's rows
  * only if that relation is open to all the same callers. Otherwise {@link #SPARSE} answers in its
@@ -105,6 +114,7 @@ final class DossierRules {
               form__packs(P, E, L), L != text(L), E = E, component(P, C, M, _, S).
 
           form__recall(P, K, A, B, C, D, E, F) :- form__dossier(P, K, A, B, C, D, E, F).
+          form__recall(P, self, C, M, S, "", "", "") :- component(P, C, M, _, S).
 
           form__outlook(P, 0, E, L, A, "", "", "") :- form__packs(P, E, L), A = max { S : accepted(S) }.
           form__outlook(P, 1, S, B, N, C, F, U) :-
@@ -143,6 +153,7 @@ final class DossierRules {
           form__evidence(P, 3, "", "", "", "", "", "") :- form__has_bill(P).
           form__evidence(P, 4, "", "", "", "", "", "") :- not form__has_bill(P).
           form__has_bill(P) :- evidence(P, _, B, _, _, _, _), B != raw, B != unknown.
+          form__has_bill(P) :- component(P, _, _, _, _).
 
           .mode form__packed_evidence(+, ?).
           .mode form__packs(+, ?, ?).
@@ -222,15 +233,56 @@ final class DossierRules {
       return derived.rules().stream().filter(rule -> storesTableOf(rule, program)).toList();
     }
     if (derived.name().equals(ADDED_SOURCE)
-        && standard("source", program) instanceof Relation source
-        && source.declaration() == null) {
-      List<Rule> own = AddedSources.rules(source, ADDED_SOURCE);
-      // They may tell which sources are direct. Where lines are less open, all sources answer.
-      if (own.isEmpty() || isOpen(INSIDE, program)) {
-        return own;
+        && standard("source", program) instanceof Relation source) {
+      return AddedSources.markedRules(source, ADDED_SOURCE, isOpen(INSIDE, program));
+    }
+    boolean mayReadLines =
+        derived.name().equals(RECALL) ? givesLinesApart(program) : isOpen(DOSSIER, program);
+    return derived.rules().stream()
+        .filter(rule -> mayReadLines || !isOfLinesApart(rule))
+        .map(DossierRules::packing)
+        .toList();
+  }
+
+  /** Whether a part's lines are open, and its evidence may have to wait for another peer. */
+  static boolean givesLinesApart(Program program) {
+    return program.attachment(LinesApart.class, LinesApart::new).isSo;
+  }
+
+  private record LinesApart(boolean isSo) {
+    LinesApart(Program program) {
+      this(isOpen(RECALL, program) && asksOthers("evidence", program));
+    }
+  }
+
+  private static boolean asksOthers(String start, Program program) {
+    Set<String> seen = new HashSet<>();
+    Deque<Literal.Atom> next = new ArrayDeque<>();
+    var noting =
+        new Rewrite(
+            UnaryOperator.identity(),
+            atom -> {
+              next.add(atom);
+              return atom;
+            },
+            List.of());
+    next.add(new Literal.Atom(start, null, List.of(), new Span(0, 0)));
+    while (next.poll() instanceof Literal.Atom call) {
+      if (call.peer() != null) {
+        return true;
+      }
+      if (seen.add(call.relation())
+          && program.relation(call.relation()) instanceof Relation called) {
+        called.rules().forEach(noting::of);
       }
     }
-    return derived.rules().stream().map(DossierRules::packing).toList();
+    return false;
+  }
+
+  /** The rules by which a dossier shows something of the lines before the evidence has come. */
+  private static boolean isOfLinesApart(Rule rule) {
+    return Set.of(RECALL, "form__has_bill").contains(rule.head().relation())
+        && ((Literal.Atom) rule.body().getFirst()).relation().equals("component");
   }
 
   /** A supplier's rules are its own, and need not have the table that the rule reads first. */

@@ -76,6 +76,11 @@ public final class FormRelations implements ProgramExtension {
   private record Traces(Derived set) {}
 
   @Override
+  public Program amended(Program written) {
+    return EarlierRules.amended(written);
+  }
+
+  @Override
   public @Nullable Group groupOf(Program written, String name) {
     return mayHave(name) ? of(written, name) : null;
   }
@@ -141,7 +146,9 @@ public final class FormRelations implements ProgramExtension {
     if (!of(written, name).open.contains(name)) {
       return DossierRules.fallbackOf(name);
     }
-    return name.equals(DossierRules.RECALL) ? DossierRules.DOSSIER : name;
+    return name.equals(DossierRules.RECALL) && !DossierRules.givesLinesApart(written)
+        ? DossierRules.DOSSIER
+        : name;
   }
 
   /**
@@ -185,7 +192,7 @@ public final class FormRelations implements ProgramExtension {
 
   /** A class whose initializer has once run out of its caller's fuel could never be used. */
   static Program parseForFree(String text) {
-    return Fuel.paidBy((_, _) -> {}, () -> Program.parse(text));
+    return Fuel.paidBy((_, _) -> {}, () -> Program.parseAsWritten(text));
   }
 
   private static Twins twins(Program written) {

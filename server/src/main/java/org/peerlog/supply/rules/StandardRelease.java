@@ -25,6 +25,11 @@ public final class StandardRelease {
     return declares(program, UNITS, "[assembly: text, part: text, supplier: text, unit: text]");
   }
 
+  /** Releases before 0.4.0 lack this table, and the others that only the node writes. */
+  public static boolean storesStrayBills(Program program) {
+    return declares(program, "stray_assembly", "[assembly: text]");
+  }
+
   /** Whether it is the standard rules' {@code bom(part, supplier)}. */
   public static boolean leadsToSuppliers(Index index) {
     return index.columns().indexOf(1) == 0
@@ -64,12 +69,11 @@ public final class StandardRelease {
       return Optional.empty();
     }
     if (program.relation("catalogue") != null) {
-      if (program.relation("site_ends") == null) {
-        return outdated(", and a revoked part can pass on its site's certificate");
-      }
-      return program.relation("lot_spelling") != null
+      return storesStrayBills(program)
           ? Optional.empty()
-          : outdated(", so its parts are unknown to recalls and screening");
+          : outdated(
+              ", so its parts are unknown to recalls and screening, and it keeps no history of"
+                  + " revocations");
     }
     boolean isOpen =
         program.relation("uses") instanceof Relation uses && uses.export() instanceof Export.Public;

@@ -92,6 +92,24 @@ class FindingTest {
     assertThat(Finding.of(record, record.comparable(again)).exitCode()).isEqualTo(exitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a|finding|not_listed,a|finding|no_certificate not_listed,0",
+    "a|accepted|not_listed,a; b|accepted|no_certificate not_listed,0",
+    "a|accepted|not_listed,a|finding|no_certificate not_listed,5",
+    "a|finding|expired,a|finding|no_certificate not_listed,5",
+    "b|finding|not_listed,a|finding|no_certificate not_listed,5",
+    "a|finding|no_certificate not_listed,a|finding|not_listed,5"
+  })
+  void aRecordNeedNotHaveAReasonThatAnotherHid(String then, String now, int exitCode) {
+    Outcome complete = answer("").outcome();
+    List<String> columns = List.of("Status", "Result", "Reasons");
+    var recorded = new Answer(columns, List.of(List.of((Object[]) then.split("\\|"))), complete);
+    var record = record(Query.ofForm("upstream"), Instant.EPOCH, recorded);
+    var again = new Answer(columns, List.of(List.of((Object[]) now.split("\\|"))), complete);
+    assertThat(Finding.of(record, record.comparable(again)).exitCode()).isEqualTo(exitCode);
+  }
+
   private static AuditRecord record(Query query, Instant askedAt, Answer answer) {
     ((ObjectNode) Verdicts.require(answer.outcome()).json()).put("asked_at", askedAt.toString());
     return AuditRecord.of("acme", query, answer);

@@ -71,7 +71,7 @@ class RulesUpgradeTest {
 
   @Test
   void aFormRefusesRulesFromBeforeTheLastReleaseUnlessItAsksOfThePast() throws Exception {
-    PeerClient early = member("early", StandardRules.releases().get(3));
+    PeerClient early = member("early", StandardRules.releases().get(4));
     Query audit = Query.ofForm("upstream").with("part", "K");
     assertThat(cluster.run("early", "audit", "K").expect(2).err())
         .contains("peerlog rules upgrade");
@@ -84,7 +84,7 @@ class RulesUpgradeTest {
 
   @Test
   void storedWaiversCountBeforeAndAfterTheyGainAScope() throws Exception {
-    PeerClient waiving = member("waiving", StandardRules.releases().get(1));
+    PeerClient waiving = member("waiving", StandardRules.releases().get(2));
     cluster.owner("rival").write(new Changes().add("raw", "bolt"));
     waiving.write(new Changes().add("waiver", "bolt", "rival", "stock", "Dana", "2099-01-01"));
     assertThat(cluster.run("waiving", "audit", "K").out()).contains("waived by Dana");
@@ -111,7 +111,7 @@ class RulesUpgradeTest {
   @Test
   void anOwnRuleWithTooFewColumnsIsToldWhatToAdd() {
     String own = "excused(P) :- waiver(P, _, _, _, _).";
-    assertThatThrownBy(() -> new StandardUpgrade(StandardRules.releases().get(1) + own).text())
+    assertThatThrownBy(() -> new StandardUpgrade(StandardRules.releases().get(2) + own).text())
         .hasMessageContainingAll(
             "nothing was installed", "`waiver` has 7 columns, not 5", "`_` fills");
   }

@@ -36,7 +36,7 @@ class HiddenWithdrawalsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hinge", "417"})
+  @ValueSource(strings = {"hinge", "417", "HIGNE", "00471"})
   void aRespeltRevokedRowIsRefusedUnderTheSitesCover(String part) throws IOException {
     registerRevoking(part).file("site_certificate.csv", Workshop.SITES + SITE + "\n");
     assertThat(acme.refusal("sync")).contains("would still pass");

@@ -83,7 +83,8 @@ class SyncCommandTest {
     acme.file("outside.csv", "supplier\nAlder\n");
     acme.file("bom.csv", door + "\nKIT,SEAL,rivet-co,1\n").run("sync").expect(0);
     assertThat(acme.file("bom.csv", door).refusal("sync")).contains("bill of KIT");
-    acme.file("bom.csv", door + "\n").run("sync").expect(0);
+    assertThat(acme.file("bom.csv", door + "\n").refusal("sync")).contains("bill of KIT");
+    acme.file("bom.csv", door + "\n").run("sync", "--allow-removals").expect(0);
   }
 
   @Test

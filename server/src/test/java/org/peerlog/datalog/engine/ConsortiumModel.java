@@ -159,13 +159,12 @@ final class ConsortiumModel {
       }
     } else if (isSound
         && sites.getOrDefault(new Part(supplier, part.maker), -1) >= day
-        && (supplier.equals("y") ? acceptsIsoUntil >= day : own.revoked > day)) {
+        && own.revoked > day
+        && (!supplier.equals("y") || acceptsIsoUntil >= day)) {
       return "accepted";
     }
-    boolean showsRevocation =
-        !withOlderRules.contains(part.maker) || (!isBought(part) && own.revoked <= own.expires);
     boolean mustBeNamed =
-        (own.revoked <= day && showsRevocation)
+        own.revoked <= day
             || own.gainsALineByFile <= day
             || !leadsToAnEnd
             || (supplier.isEmpty() && !own.isRaw && !hasBill(part));
@@ -237,7 +236,7 @@ final class ConsortiumModel {
   Forms forms() {
     Map<String, List<String>> programs = new HashMap<>();
     for (String member : MEMBERS) {
-      String rules = StandardRules.releases().get(withOlderRules.contains(member) ? 3 : 0);
+      String rules = StandardRules.releases().get(withOlderRules.contains(member) ? 4 : 0);
       if (member.equals(secretive)) {
         rules =
             rules.replace(

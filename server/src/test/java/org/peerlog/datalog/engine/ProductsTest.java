@@ -48,6 +48,22 @@ class ProductsTest {
   }
 
   @Test
+  void aFindingBelowAPartThatWaitsForItsCertifierFailsItsProduct() {
+    String buyer = RULES + made("wing") + "product(wing). bom(wing, strut, b, 1).";
+    String forge =
+        RULES
+            + "part(strut). bom(strut, bar, c, 1)."
+            + "certificate_of(P, S, F, U) :- issued@d(P, S, F, U).";
+    String mill = RULES + raw("bar") + "revoked(bar, \"AS9100\", 2026-01-01).";
+    String certifier = ".export issued. issued(strut, \"AS9100\", 2020-01-01, 2030-01-01).";
+    assertThat(results(new Forms(buyer, forge, mill, certifier))).containsExactly("wing|fail|1|");
+    var forms = new Forms(buyer, forge, mill, certifier);
+    assertThat(results(silencing(forms, Set.of("d")))).containsExactly("wing|fail|1|d");
+    assertThat(forms.ask("portfolio").columns(0, 6)).contains("bar|wing");
+    assertThat(forms.ask("portfolio-expiring", "days", "1").columns(0, 6)).contains("bar|wing");
+  }
+
+  @Test
   void aProductWaitsForAPeerThatItsSupplierAsksWhatIsInside() {
     String asks = "coated(pin). source(A, P, b) :- coated(A), coating@d(A, P).";
     String coater = ".export coating. coating(pin, bad).";

@@ -67,8 +67,12 @@ final class WaiverModel {
     Papers own = papers.getOrDefault(part, new Papers(true, NEVER, NEVER));
     boolean isRevoked = own.revoked <= day;
     List<String> found = new ArrayList<>();
-    if (isRevoked || (own.expires < day && !part.equals("tape"))) {
-      found.add(isRevoked ? "revoked" : "expired");
+    // One that ends on the eve of the revocation looks like one that this has cut short.
+    if (own.expires < (isRevoked ? own.revoked - 1 : day) && !part.equals("tape")) {
+      found.add("expired");
+    }
+    if (isRevoked) {
+      found.add("revoked");
     }
     if (part.equals("tape")) {
       found.addAll(List.of("non_member", "not_vouched_for", "unknown_contents"));

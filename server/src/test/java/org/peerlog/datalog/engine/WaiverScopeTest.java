@@ -24,7 +24,7 @@ import org.peerlog.supply.form.Findings;
  * Today is 2027-01-04.
  */
 class WaiverScopeTest {
-  private static final String EARLIER_RULES = StandardRules.releases().get(1);
+  private static final String EARLIER_RULES = StandardRules.releases().get(2);
   private static final String DOOR = assembly("door", "pin", "b");
   private static final String PIN = "part(pin). raw(pin).";
   private static final String EXPIRED = "certificate(pin, \"AS9100\", 2026-01-01, 2020-01-01).";

@@ -58,12 +58,14 @@ class RevocationHistoriesTest {
   private boolean hasTable;
 
   @ParameterizedTest(name = "seed {0}")
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void aRevocationAlwaysBites(int seed, @TempDir Path folder) throws Exception {
     var random = new Random(seed);
     int withdrawals = 0;
     try (var acme = new StoredPeer(folder)) {
-      acme.set(StandardRules.text(), START);
+      // The rules of 0.3.0 have no tables for a history.
+      acme.set(
+          seed <= 6 ? StandardRules.text() : StandardRules.releases().reversed().get(4), START);
       for (int step = 0; step < 300; step++) {
         boolean withTable = hasTable != (random.nextInt(8) == 0);
         Set<String> next = nextFacts(random, withTable);

@@ -291,7 +291,7 @@ class SlipGateTest {
   }
 
   @Test
-  void aPeerThatIsErasedRowByRowKeepsNoHistoryButEmptyFilesDo() throws Exception {
+  void aPeerThatIsEmptiedKeepsItsHistoryUntilThatIsRemovedToo() throws Exception {
     String stored = "part,PIN certificate,PIN,AS9100,@500,@-900 revoked,PIN,AS9100,@-20";
     String erased = "-" + stored.replace(" ", " -");
     assertThat(needs(sync(RULES, stored, erased))).isEmpty();
@@ -299,7 +299,10 @@ class SlipGateTest {
 
     assertThat(needs(acme.post("", FactChange.of(stored)))).isEmpty();
     assertThat(needs(acme.post("", FactChange.of(erased)))).isEmpty();
-    assertThat(acme.facts()).isEmpty();
+    assertThat(needs(acme.post("", FactChange.of("part,PIN")))).isEqualTo("allow_withdrawals");
+
+    assertThat(needs(acme.post("", FactChange.of("-" + String.join(" -", acme.facts())))))
+        .isEmpty();
     assertThat(needs(acme.post("", FactChange.of("part,PIN")))).isEmpty();
   }
 

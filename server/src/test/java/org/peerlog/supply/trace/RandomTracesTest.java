@@ -49,7 +49,7 @@ class RandomTracesTest {
           .owner(member)
           .installRules(
               switch (member) {
-                case NOT_UPGRADED -> StandardRules.releases().get(1);
+                case NOT_UPGRADED -> StandardRules.releases().get(2);
                 case SILENT -> withBillsFor("self");
                 case CAUTIOUS -> withBillsFor(MEMBERS.stream().collect(joining(", ")));
                 default -> StandardRules.text();

@@ -236,7 +236,7 @@ class TraceCommandsTest {
 
   @Test
   void aSupplierIsUnknownUntilItUpgradesItsRules() throws IOException {
-    cluster.owner("elder").installRules(StandardRules.releases().get(1));
+    cluster.owner("elder").installRules(StandardRules.releases().get(2));
     load("elder", "part|id/PIN", "raw|part/PIN").expect(0);
     load("acme", BOM + "DOOR,PIN,elder,1").expect(0);
     assertThat(cluster.run("acme", "recalls").expect(6).out())

@@ -44,6 +44,7 @@ final class PackedRows {
   void count(Row answer) {
     // Rows that fit in no pack come one by one, each under the kind that is its pack's place.
     int kind = valueAt(KIND_COLUMN, answer) instanceof Row value ? value.leadingSmallNumber() : 0;
+    kind = kind < 0 ? widths.size() : kind; // With no number, it is a row of the last.
     for (int i = 0; i < widths.size(); i++) {
       if (kind > 0) {
         surplus[i] -= kind == i + 1 ? 0 : 1;

@@ -67,6 +67,22 @@ public record QueryRequest(
     return byVersion;
   }
 
+  public QueryRequest with(Form other) {
+    return new QueryRequest(
+        query,
+        other,
+        parameters,
+        deadline,
+        asOf,
+        epochs,
+        notBefore,
+        today,
+        fresh,
+        profile,
+        toSign,
+        row);
+  }
+
   /** The text to ask at a peer with these rules. */
   public String queryFor(Program program) {
     return form == null ? query : form.queryFor(program);

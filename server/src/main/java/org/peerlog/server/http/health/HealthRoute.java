@@ -33,6 +33,7 @@ import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.FairSemaphore;
 import org.peerlog.server.http.exchange.Json;
 import org.peerlog.server.http.exchange.Refusal;
+import org.peerlog.supply.bills.EarlierRawParts;
 import org.peerlog.supply.gate.StrayBills;
 import org.peerlog.supply.rules.StandardRelease;
 
@@ -51,6 +52,8 @@ public final class HealthRoute {
   private final Supplier<MachineState> machine;
   private final InstantSource clock;
   private final Instant started;
+
+  private final EarlierRawParts earlierRawParts = new EarlierRawParts();
 
   /** A check reads the disk, which may hang. */
   private final FairSemaphore turns = new FairSemaphore(1);
@@ -113,6 +116,10 @@ public final class HealthRoute {
           .map(name -> strayBill(name, call))
           .distinct()
           .forEach(problems::add);
+      earlierRawParts.in(call.peer().name(), latest).stream()
+          .map(name -> doubtfulRaw(name, call))
+          .distinct()
+          .forEach(problems::add);
       StandardRelease.warning(latest.program())
           .map(
               warning ->
@@ -161,10 +168,18 @@ public final class HealthRoute {
   private static Problem strayBill(Value assembly, Call call) {
     return new Problem(
         "stray_bill",
-        "%s has lines in bom, but is not listed and goes into nothing, so no audit reads them"
+        "%s has lines in bom, but is not listed and goes into nothing, so the audit of no listed product reads them"
             .formatted(call.caller().role() == Role.OWNER ? "\"" + assembly + "\"" : "an assembly"),
         "If its name is a mistake, move the lines to the assembly that was meant. Otherwise list it"
             + " in part.");
+  }
+
+  private static Problem doubtfulRaw(Value part, Call call) {
+    return new Problem(
+        "doubtful_raw",
+        "%s is raw by an earlier release's import, which may have taken having no dependencies for having nothing inside"
+            .formatted(call.caller().role() == Role.OWNER ? "\"" + part + "\"" : "a part"),
+        "Import each product's document again.");
   }
 
   private static Problem sweepBy(Text member) {

@@ -120,7 +120,7 @@ public final class RulesRoutes {
   private static ObjectNode describe(Program program, Map<String, Long> sizes) {
     ObjectNode reply = Json.object();
     ArrayNode relations = reply.putArray("relations");
-    for (Relation relation : program.relations()) {
+    for (Relation relation : program.asWritten().relations()) {
       ObjectNode item = relations.addObject().put("name", relation.name());
       item.put("arity", relation.arity()).put("rules", relation.rules().size());
       if (relation.declaration() != null) {

@@ -96,7 +96,10 @@ sealed interface CheckedQuery {
         Call call, Summary summary, Supplier<Summary> newSummary, Queries.Admitted admitted) {
       Duration lastRowBy = request.deadline().plus(AnswerStream.GRACE.dividedBy(2));
       BooleanSupplier isLate = () -> call.exchange().sinceArrival().compareTo(lastRowBy) > 0;
-      return new SummaryAnswer(admitted, summary, newSummary, call.peer().name(), isLate);
+      var answer = new SummaryAnswer(admitted, summary, newSummary, call.peer().name(), isLate);
+      return request.form() instanceof Form form
+          ? answer.naming(form.membership().newcomersMet())
+          : answer;
     }
 
     /** Null unless it is a form whose rows are worked out from its query's. */

@@ -9,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
@@ -28,6 +31,7 @@ import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.server.http.format.QueryRequest;
 import org.peerlog.supply.form.Form;
+import org.peerlog.supply.form.Membership;
 
 /** Reads a request's query, waiting a moment if need be for the version that it names. */
 public final class QueryChecker {
@@ -48,6 +52,7 @@ public final class QueryChecker {
   private final Bodies bodies;
   private final JsonNode savedQueries;
   private final Supplier<Directory> directory;
+  private final ToLongFunction<Peer> joinedMillis;
 
   /** By name, so there are at most four for each saved query. */
   private final Map<String, Form> lastForms = new ConcurrentHashMap<>();
@@ -57,7 +62,12 @@ public final class QueryChecker {
    */
   private record Attempt(QueryRequest request, @Nullable CheckedQuery checked) {}
 
-  public QueryChecker(Bodies bodies, JsonNode savedQueries, Supplier<Directory> directory) {
+  public QueryChecker(
+      Bodies bodies,
+      JsonNode savedQueries,
+      Supplier<Directory> directory,
+      ToLongFunction<Peer> joinedMillis) {
+    this.joinedMillis = joinedMillis;
     this.bodies = bodies;
     this.savedQueries = savedQueries;
     this.directory = directory;
@@ -130,7 +140,7 @@ public final class QueryChecker {
             });
   }
 
-  private static Attempt attempt(
+  private Attempt attempt(
       Call call, QueryRequest request, Function<Program, @Nullable Query> kept) {
     String origin = call.peer().name().toString();
     Long version = request.asOf().get(origin);
@@ -157,7 +167,7 @@ public final class QueryChecker {
         });
   }
 
-  private static Future<?> persist(
+  private Future<?> persist(
       Call call, QueryRequest request, boolean isOnlyRun, Function<CheckedQuery, Future<?>> use) {
     if (request.toSign() != null && CsvAnswer.isWanted(call)) {
       throw Refusal.invalid("CSV has no place for a signature; ask for JSON");
@@ -165,8 +175,12 @@ public final class QueryChecker {
     return read(call, request, isOnlyRun).compose(attempt -> proceed(call, attempt, use));
   }
 
-  private static CheckedQuery sound(
-      Call call, QueryRequest request, Snapshot snapshot, Function<Program, @Nullable Query> kept) {
+  private CheckedQuery sound(
+      Call call, QueryRequest asked, Snapshot snapshot, Function<Program, @Nullable Query> kept) {
+    QueryRequest request =
+        asked.form() instanceof Form form
+            ? asked.with(form.among(membership(call, asked, form.membership(), snapshot)))
+            : asked;
     // A past version's rules can't be upgraded, and its records must stay verifiable.
     if (request.form() instanceof Form form
         && !form.fits(snapshot.program())
@@ -194,6 +208,22 @@ public final class QueryChecker {
         planned != null);
   }
 
+  /** See {@link Membership}. */
+  private Membership membership(Call call, QueryRequest request, Membership now, Snapshot origin) {
+    Membership noting = now.noting(peer -> joinedMillis.applyAsLong(peer) > 0);
+    if (!request.asOf().containsKey(call.peer().name().toString())) {
+      return noting;
+    }
+    long written = origin.servedMillis();
+    Predicate<Peer> hadNotJoined =
+        peer ->
+            joinedMillis.applyAsLong(peer) > written
+                && !request.asOf().containsKey(peer.name().toString());
+    return written > 0 && directory.get().peers().stream().anyMatch(hadNotJoined)
+        ? noting.without(hadNotJoined)
+        : noting;
+  }
+
   /**
    * The query as an instance of a kept shape, or null. One with a mistake is read again as it was
    * written, so that the message has the right place.
@@ -214,7 +244,7 @@ public final class QueryChecker {
     }
   }
 
-  private static Future<Attempt> read(Call call, QueryRequest request, boolean isOnlyRun) {
+  private Future<Attempt> read(Call call, QueryRequest request, boolean isOnlyRun) {
     Exchange exchange = call.exchange();
     // An old version's program may have to be parsed again.
     boolean isLatest = !request.asOf().containsKey(call.peer().name().toString());
@@ -252,7 +282,7 @@ public final class QueryChecker {
         request, columns, Missing.Reason.DEADLINE, String.valueOf(cause.getMessage()));
   }
 
-  private static Future<?> proceed(Call call, Attempt last, Function<CheckedQuery, Future<?>> use) {
+  private Future<?> proceed(Call call, Attempt last, Function<CheckedQuery, Future<?>> use) {
     if (last.checked != null) {
       return use.apply(last.checked);
     }

@@ -224,6 +224,11 @@ final class RowReader {
             .noneMatch(listed -> listed.getValue().contains(csv.value(listed.getKey())));
   }
 
+  /** For a row that {@link #isLeftOut}: whether a filtered value says that it is withdrawn. */
+  boolean isCalledWithdrawn() {
+    return filters.stream().anyMatch(each -> ColumnContract.isWithdrawal(csv.value(each.place)));
+  }
+
   /**
    * A register may give the day of a revocation as the last day, so an expiry does not outweigh
    * that word.

@@ -188,7 +188,8 @@ final class SheetReader {
             "\n",
             Identifiers.visible(first.toString()),
             Identifiers.visible((standard < 0 ? name : values.valueOf(standard)).toString()),
-            reader.lastDay() instanceof Date last ? last.toString() : "");
+            reader.lastDay() instanceof Date last ? last.toString() : "",
+            reader.isCalledWithdrawn() ? SectionOptions.SURELY_WITHDRAWN : "");
     Fuel.spend(0, leftOutCertificates.add(entry) ? ALIAS_BYTES + 2L * entry.length() : 0);
   }
 

@@ -1,0 +1,225 @@
+package org.peerlog.supply.rules;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.client.StandardRules;
+import org.peerlog.datalog.language.Amendment;
+import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Rewrite;
+import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Literal.Atom;
+import org.peerlog.datalog.language.ast.Relation;
+import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.language.check.Use;
+import org.peerlog.datalog.language.error.InvalidException;
+import org.peerlog.datalog.memory.Fuel;
+
+/**
+ * Has a peer with an earlier release's standard rules judge its parts by the present ones. Its own
+ * rules stay, and a table that its release lacks counts as empty.
+ *
+ * <p>Invariant: a revoked part never passes because its maker's standard rules are old. If the
+ * member has edited a rule that has since been corrected, all its rules stay, and each part with a
+ * revocation that no later certificate has lifted gets the status {@code revoked on …} too.
+ */
+final class EarlierRules {
+  /** Before the name of a relation that a peer's release lacks, which may be one of its own. */
+  private static final String PREFIX = "standard__";
+
+  private static final String EVIDENCE = "evidence";
+  private static final String CATALOGUE = "catalogue";
+
+  /** A member may have added columns to its tables, which {@code ...} stands for. */
+  private static final String CAUTIOUS_RULES =
+      """
+      evidence(P, Status, Basis, 0, "", revoked, Day) :-
+          revoked(P, _, Day...), Day <= today, not standard__lifted(P, Day),
+          basis(P, Basis), Status = concat("revoked on ", text(Day)).
+      standard__lifted(P, Day) :-
+          certificate(P, S, Expires, Issued...), accepted(S),
+          Issued > Day, Issued <= today, Issued <= Expires.
+      """;
+
+  /** Newest first. */
+  private static final List<Program> RELEASES =
+      Fuel.paidBy(
+          (_, _) -> {},
+          () -> StandardRules.releases().stream().map(Program::parseAsWritten).toList());
+
+  private static final List<Release> KNOWN =
+      Fuel.paidBy((_, _) -> {}, () -> RELEASES.stream().map(Release::of).toList());
+
+  /** The relations that have such rules in any release. */
+  private static final Set<String> JUDGING =
+      KNOWN.stream()
+          .flatMap(each -> each.judging.stream())
+          .map(rule -> rule.head().relation())
+          .collect(toSet());
+
+  /**
+   * @param judging the shapes of its rules on which {@code evidence} rests
+   * @param update makes those the present ones
+   */
+  private record Release(Set<Rule> judging, Amendment update) {
+    static Release of(Program release) {
+      Set<Rule> judging = judgingRules(release).keySet();
+      Map<Rule, Rule> present = judgingRules(RELEASES.getFirst());
+      UnaryOperator<String> named = name -> release.relation(name) == null ? PREFIX + name : name;
+      var renaming =
+          new Rewrite(
+              UnaryOperator.identity(),
+              atom -> new Atom(named.apply(atom.relation()), null, atom.arguments(), atom.span()),
+              List.of());
+      Set<Rule> dropped = new LinkedHashSet<>(judging);
+      dropped.removeAll(present.keySet());
+      // A member's own rules may use a relation that the standard ones no longer have.
+      dropped.removeIf(rule -> RELEASES.getFirst().relation(rule.head().relation()) == null);
+      List<Rule> added =
+          present.entrySet().stream()
+              .filter(each -> !judging.contains(each.getKey()))
+              .map(each -> renaming.of(each.getValue()))
+              .toList();
+      List<Relation> helpers =
+          judgingRelations(RELEASES.getFirst()).stream()
+              .filter(each -> release.relation(each.name()) == null)
+              .map(each -> helper(PREFIX + each.name(), each))
+              .toList();
+      return new Release(judging, new Amendment(dropped, helpers, added));
+    }
+
+    long sharedWith(Set<Rule> shapes) {
+      return judging.stream().filter(shapes::contains).count();
+    }
+  }
+
+  private EarlierRules() {}
+
+  /** The standard rules of each release, as they were written and as they count. */
+  static List<Program> everyVersion() {
+    List<Program> all = new ArrayList<>(RELEASES);
+    RELEASES.stream().skip(1).map(EarlierRules::amended).forEach(all::add);
+    return all;
+  }
+
+  static Program amended(Program written) {
+    return written.relation(EVIDENCE) == null
+        ? written
+        : withStrayBills(withPresentJudging(written));
+  }
+
+  /** Only where the catalogue lists every assembly already, so that it shows no new name. */
+  private static Program withStrayBills(Program program) {
+    Set<Rule> own = shapesOf(CATALOGUE, program);
+    Set<Rule> before = shapesOf(CATALOGUE, RELEASES.get(1));
+    List<Rule> added =
+        requireNonNull(RELEASES.getFirst().relation(CATALOGUE)).rules().stream()
+            .filter(rule -> !own.contains(Rewrite.shapeOf(rule)))
+            .toList();
+    return !added.isEmpty()
+            && own.containsAll(before)
+            && StandardRelease.storesStrayBills(program)
+            && applied(new Amendment(Set.of(), List.of(), added), program)
+                instanceof Program updated
+        ? updated
+        : program;
+  }
+
+  private static Set<Rule> shapesOf(String name, Program program) {
+    return program.relation(name) instanceof Relation relation
+        ? relation.rules().stream().map(Rewrite::shapeOf).collect(toSet())
+        : Set.of();
+  }
+
+  private static Program withPresentJudging(Program written) {
+    Set<Rule> shapes =
+        JUDGING.stream().flatMap(name -> shapesOf(name, written).stream()).collect(toSet());
+    Release nearest =
+        Collections.min(
+            KNOWN, comparingLong(each -> each.judging.size() - 2 * each.sharedWith(shapes)));
+    if (nearest.update.added().isEmpty()
+        || 3 * nearest.sharedWith(shapes) < nearest.judging.size()) {
+      return written;
+    }
+    if (shapes.containsAll(nearest.update.dropped())
+        && applied(nearest.update, written) instanceof Program updated) {
+      return updated;
+    }
+    return applied(caution(written), written) instanceof Program cautious ? cautious : written;
+  }
+
+  /** Null if the member's own rules do not fit it. */
+  private static @Nullable Program applied(Amendment amendment, Program written) {
+    try {
+      return amendment.applyTo(written);
+    } catch (InvalidException _) {
+      return null;
+    }
+  }
+
+  private static Amendment caution(Program written) {
+    int inRevoked = Math.max(3, arityOf("revoked", written));
+    int inCertificate = Math.max(4, arityOf("certificate", written));
+    Program rules =
+        Program.parseAsWritten(
+            CAUTIOUS_RULES
+                    .replace("Day...", "Day" + ", _".repeat(inRevoked - 3))
+                    .replace("Issued...", "Issued" + ", _".repeat(inCertificate - 4))
+                + """
+                .mode standard__lifted(+, +).
+                revoked(part%s). certificate(part%s). basis(part, raw). accepted(standard).
+                """
+                    .formatted(
+                        ", 0001-01-01".repeat(inRevoked - 1),
+                        ", 0001-01-01".repeat(inCertificate - 1)));
+    Relation lifted = requireNonNull(rules.relation(PREFIX + "lifted"));
+    List<Rule> added = new ArrayList<>(requireNonNull(rules.relation(EVIDENCE)).rules());
+    if (arityOf("certificate", written) == inCertificate) { // Otherwise none has a day of issue.
+      added.addAll(lifted.rules());
+    }
+    return new Amendment(Set.of(), List.of(helper(lifted.name(), lifted)), added);
+  }
+
+  private static int arityOf(String name, Program program) {
+    return program.relation(name) instanceof Relation relation ? relation.arity() : 0;
+  }
+
+  private static Relation helper(String name, Relation like) {
+    return new Relation(name, like.arity(), null, List.of(), new Export.Private(), like.modes());
+  }
+
+  /** By their shapes. */
+  private static Map<Rule, Rule> judgingRules(Program release) {
+    Map<Rule, Rule> rules = new LinkedHashMap<>();
+    judgingRelations(release)
+        .forEach(each -> each.rules().forEach(rule -> rules.put(Rewrite.shapeOf(rule), rule)));
+    return rules;
+  }
+
+  /** All on which {@code evidence} rests, but the standards that a member chooses to accept. */
+  private static List<Relation> judgingRelations(Program release) {
+    Map<String, Relation> found = new LinkedHashMap<>();
+    for (Deque<String> next = new ArrayDeque<>(List.of(EVIDENCE));
+        next.poll() instanceof String name; ) {
+      Relation relation = requireNonNull(release.relation(name));
+      if (!name.equals("accepted") && found.put(name, relation) == null) {
+        for (Rule rule : relation.rules()) {
+          Use.in(rule.body()).forEach(use -> next.add(use.atom().relation()));
+        }
+      }
+    }
+    return List.copyOf(found.values());
+  }
+}

@@ -1,0 +1,79 @@
+package org.peerlog.datalog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.datalog.engine.Forms.RULES;
+import static org.peerlog.datalog.engine.Forms.assembly;
+import static org.peerlog.datalog.engine.Forms.made;
+import static org.peerlog.datalog.engine.Forms.raw;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No reason hides another from a waiver. Today is 2027-01-04. */
+class EveryReasonTest {
+  private static final String DOOR = assembly("door", "pin", "b");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          VALID REVOKED                                | revoked not_listed
+          VALID                                        | not_listed
+          EXPIRED                                      | expired not_listed
+          part(nut).                                   | no_certificate not_listed
+          certificate(pin, iso, 2030-01-01, 2020-01-01). | standard_not_accepted not_listed
+          certificate(pin, "AS9100", 2030-01-01, 2028-01-01). | not_yet_valid not_listed
+          part(pin). EXPIRED REVOKED                   | expired revoked
+          part(pin). VALID REVOKED                     | revoked
+          part(pin). BOUGHT                            | no_certificate made_and_bought
+          part(pin). BOUGHT EXPIRED                    | expired made_and_bought
+          part(pin). BOUGHT VALID                      | made_and_bought
+          part(pin). BOUGHT VALID status(pin, held).   | maker_objects made_and_bought
+          """)
+  void aRowHasEveryReasonThatHolds(String facts, String reasons) {
+    String maker =
+        facts
+            .replace("VALID", "certificate(pin, \"AS9100\", 2030-01-01, 2020-01-01).")
+            .replace("EXPIRED", "certificate(pin, \"AS9100\", 2026-01-01, 2020-01-01).")
+            .replace("REVOKED", "revoked(pin, \"AS9100\", 2026-06-01).")
+            .replace("BOUGHT", "outside(x). bom(kit, pin, x, 1).");
+    var forms = new Forms(DOOR, RULES + "raw(pin)." + maker);
+    assertThat(forms.ask("upstream", "part", "door").dataOf("pin"))
+        .containsExactly(reasons + "|yes");
+  }
+
+  @Test
+  void noWaiverAcceptsASpareFromAMemberThatIsListedInOutside() {
+    String buyer =
+        assembly("wing", "pump", "b")
+            + "outside(b). raw(pump). product(wing). product(pump)."
+            + "waiver(pump, a, why, who, 2030-01-01, \"\", \"\").";
+    var forms = new Forms(buyer, RULES + raw("pump"));
+    assertThat(forms.ask("upstream", "part", "pump").columns(6, 8))
+        .containsExactly("finding|member_in_outside unknown_contents");
+    assertThat(forms.ask("products").columns(0, 1)).containsExactly("pump|fail", "wing|fail");
+  }
+
+  @Test
+  void aResoldPartWithNoBillHasUnknownContents() {
+    String dealer = RULES + "outside(x). bom(pin, pin, x, 1).";
+    assertThat(new Forms(DOOR, dealer).ask("upstream", "part", "door").dataOf("pin"))
+        .containsExactly("non_member not_vouched_for unknown_contents|yes");
+    assertThat(new Forms(DOOR, dealer + "raw(pin).").ask("upstream", "part", "door").dataOf("pin"))
+        .containsExactly("non_member not_vouched_for|yes");
+  }
+
+  @Test
+  void aLoopThroughANonMembersPartLeavesNoTotal() {
+    String bills =
+        assembly("wing", "pin", "a")
+            + made("pin")
+            + raw("rivet")
+            + "outside(x). bom(wing, rivet, a, 6). bom(pin, plated, x, 1). bom(plated, pin, a, 1).";
+    assertThat(new Forms(bills).ask("quantities", "part", "wing").columns(2))
+        .isNotEmpty()
+        .noneMatch(total -> total.matches("\\d+"));
+  }
+}
