@@ -29,6 +29,7 @@ public final class SlipGate {
           new ShortBillCheck(),
           new CutFieldCheck(),
           new LostTailCheck(),
+          new LostBillCheck(),
           new ShortProductListCheck(),
           new WithdrawalCheck(),
           new UnitCheck(),
