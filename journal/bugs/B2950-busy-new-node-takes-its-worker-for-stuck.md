@@ -16,12 +16,12 @@ Java names no owner for other waits, though: for a class that another thread is 
 
 ## Fix
 
-The kernel says whether a thread sleeps until another wakes it. Such a wait now counts only in the looks at which no thread of the process has or wants a core.
+The kernel says whether a thread sleeps until another wakes it. Such a wait now counts only in the looks at which no thread of the process has or wants a core, or some thread waits for a disk.
 A wait in a read counts as before, and so does one for a lock whose owner is in native code.
 
 ## Cost
 
-A deadlock, or a hung disk behind a lock with no known owner, is noticed later while the node's other threads are busy: after 60 s at most, in place of 1.5 s. A look at a worker that waits reads one small file for each thread.
+A deadlock is noticed later while the node's other threads are busy: after 60 s at most, in place of 1.5 s. A look at a worker that waits reads one small file for each thread.
 
 ## Test
 

@@ -54,7 +54,7 @@ final class Watchdog implements AutoCloseable {
    */
   Watchdog(
       List<Supplier<@Nullable Heartbeat>> turns, Duration patience, Consumer<Boolean> onChange) {
-    this(turns, patience, onChange, KernelThread::isAnyOtherRunnable);
+    this(turns, patience, onChange, KernelThread::doOthersOnlyCompute);
   }
 
   Watchdog(
@@ -145,7 +145,8 @@ final class Watchdog implements AutoCloseable {
 
     /**
      * Java names no thread as the cause of most waits: for a class, a future, a native lock, or a
-     * lock of a virtual thread. So any thread that has or wants a core may be that cause.
+     * lock of a virtual thread. So any thread that has or wants a core may be that cause, unless
+     * another waits for a disk.
      */
     private boolean mayAwaitABusyThread(Heartbeat heartbeat) {
       // The kernel can't be asked about a lock's owner, but only native code waits for a disk.

@@ -1,7 +1,11 @@
 package org.peerlog.server.node.query;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.peer.process.FirstRank;
 import org.peerlog.server.admission.Admissions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,36 +20,39 @@ final class AdmissionTicker implements AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
 
   private final Admissions admissions;
-  private final Thread thread = Thread.ofPlatform().name("admission").daemon().unstarted(this::run);
-  private volatile boolean isResting;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("admission").daemon().factory());
+  private volatile @Nullable Thread resting;
 
   AdmissionTicker(Admissions admissions) {
     this.admissions = admissions;
   }
 
   void start() {
-    thread.start();
+    FirstRank.admit(thread);
+    thread.execute(this::run);
   }
 
   /** An idle node does not tick until this is called. */
   void resume() {
-    if (isResting) {
-      LockSupport.unpark(thread);
+    if (resting instanceof Thread sleeper) {
+      LockSupport.unpark(sleeper);
     }
   }
 
   @Override
   public void close() {
-    thread.interrupt();
+    thread.shutdownNow();
   }
 
   private void run() {
-    while (!thread.isInterrupted()) {
-      isResting = true; // Set first, so that a query that arrives during the check wakes us.
+    while (!thread.isShutdown()) {
+      // Set first, so that a query that arrives during the check wakes us.
+      resting = Thread.currentThread();
       if (!admissions.needsTicks()) {
         LockSupport.park();
       }
-      isResting = false;
+      resting = null;
       LockSupport.parkNanos(TICK_NANOS);
       tick();
     }
@@ -55,7 +62,7 @@ final class AdmissionTicker implements AutoCloseable {
     try {
       admissions.tick();
     } catch (Throwable error) {
-      if (!thread.isInterrupted()) {
+      if (!thread.isShutdown()) {
         // Otherwise the node would answer pings, and leave waiting queries without a reply.
         log.error("Admission met a bug, so this node stops and its partners take over", error);
         Runtime.getRuntime().halt(1);
