@@ -200,3 +200,7 @@ The longer book may have a price. `late_429` was 5, 4, 19 and 2 in `crash`, `dis
 3. One order has 240 fewer lines, and should be tried on real processes. It needs a rule for a flood's bystanders first.
 4. B248's test is as weak as it was, and the simulation has neither twins nor kept tables.
 5. A JVM's first crowd still gets most of its refusals after a second.
+
+## Rank and pace
+
+A trace of real nodes showed that most late refusals after a restart had lain unread while the event loop waited for a core. So the rank was built again, and each change below was judged on real processes.

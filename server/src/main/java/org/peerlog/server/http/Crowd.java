@@ -56,11 +56,13 @@ final class Crowd implements UnreadRefusals.Policy {
     if (slowStart != null && slowStart.refuses(waitedMillis, now)) {
       return true;
     }
-    if (isInACrowd(sender, waitedMillis, now)) {
-      lastsUntil = now + RETURN_MILLIS;
-      return true;
+    boolean isInACrowd = isInACrowd(sender, waitedMillis, now);
+    lastsUntil = isInACrowd ? now + RETURN_MILLIS : lastsUntil;
+    boolean refuses = isInACrowd || refusedTokens.refuses(sender, now);
+    if (refuses && slowStart != null) {
+      slowStart.refusedOtherwise(now);
     }
-    return refusedTokens.refuses(sender, now);
+    return refuses;
   }
 
   @Override

@@ -124,7 +124,17 @@ final class TestApi implements AutoCloseable {
             TwoCopies.DIRECTORY.nodes().getFirst(),
             () -> TwoCopies.DIRECTORY,
             copies::get,
-            this::admit,
+            new Queries() {
+              @Override
+              public CompletionStage<Admission> admit(Question question) {
+                return TestApi.this.admit(question);
+              }
+
+              @Override
+              public boolean refusesUnready(Duration age, Duration allowed) {
+                return isBusy;
+              }
+            },
             memory,
             new Services.Access(
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.error.InvalidException;
@@ -46,6 +47,7 @@ public final class QueryChecker {
   private static final long COPIES_WHILE_PARSING = 8;
 
   private final Bodies bodies;
+  private final Queries queries;
   private final JsonNode savedQueries;
   private final Supplier<Directory> directory;
 
@@ -57,7 +59,9 @@ public final class QueryChecker {
    */
   private record Attempt(QueryRequest request, @Nullable CheckedQuery checked) {}
 
-  public QueryChecker(Bodies bodies, JsonNode savedQueries, Supplier<Directory> directory) {
+  public QueryChecker(
+      Bodies bodies, Queries queries, JsonNode savedQueries, Supplier<Directory> directory) {
+    this.queries = queries;
     this.bodies = bodies;
     this.savedQueries = savedQueries;
     this.directory = directory;
@@ -157,12 +161,17 @@ public final class QueryChecker {
         });
   }
 
-  private static Future<?> persist(
+  private Future<?> persist(
       Call call, QueryRequest request, boolean isOnlyRun, Function<CheckedQuery, Future<?>> use) {
     if (request.toSign() != null && CsvAnswer.isWanted(call)) {
       throw Refusal.invalid("CSV has no place for a signature; ask for JSON");
     }
-    return read(call, request, isOnlyRun).compose(attempt -> proceed(call, attempt, use));
+    return LastChance.during(
+        read(call, request, isOnlyRun),
+        call.exchange(),
+        request.deadline(),
+        queries,
+        read -> read.compose(attempt -> proceed(call, attempt, use).mapEmpty()));
   }
 
   private static CheckedQuery sound(
@@ -252,7 +261,7 @@ public final class QueryChecker {
         request, columns, Missing.Reason.DEADLINE, String.valueOf(cause.getMessage()));
   }
 
-  private static Future<?> proceed(Call call, Attempt last, Function<CheckedQuery, Future<?>> use) {
+  private Future<?> proceed(Call call, Attempt last, Function<CheckedQuery, Future<?>> use) {
     if (last.checked != null) {
       return use.apply(last.checked);
     }
