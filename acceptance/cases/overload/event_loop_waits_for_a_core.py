@@ -43,7 +43,7 @@ def mistakes(threads, may_raise):
 
 def case(may_raise):
     with running(["a", "b"], 2, "-Xmx256m -XX:ActiveProcessorCount=1") as cluster:
-        cluster.put_rules("a", ".decl e(n: int).")
+        cluster.put_rules("a", ".decl e(n: int). .export e.")
         cluster.load_csv("a", "e", b"n\n1\n")
         if not cluster.query("a", "?- e(N)." + " " * 20_000).rows:
             raise RuntimeError("the query found nothing")
