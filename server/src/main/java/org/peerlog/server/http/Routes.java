@@ -88,7 +88,11 @@ final class Routes {
     var bodies = new Bodies(limits.bodyBytes());
     var checker =
         new QueryChecker(
-            bodies, services.savedQueries(), services.directory(), services.host().joinedMillis());
+            bodies,
+            services.queries(),
+            services.savedQueries(),
+            services.directory(),
+            services.host().joinedMillis());
     var writes = new WriteRoutes(bodies, services.directory());
     var queries =
         new QueryRoutes(services.queries(), checker, services.signer(), limits, services.metrics());

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Missing;
+import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.error.InvalidException;
@@ -51,6 +52,7 @@ public final class QueryChecker {
   private static final long COPIES_WHILE_PARSING = 8;
 
   private final Bodies bodies;
+  private final Queries queries;
   private final JsonNode savedQueries;
   private final Supplier<Directory> directory;
   private final ToLongFunction<Peer> joinedMillis;
@@ -65,10 +67,12 @@ public final class QueryChecker {
 
   public QueryChecker(
       Bodies bodies,
+      Queries queries,
       JsonNode savedQueries,
       Supplier<Directory> directory,
       ToLongFunction<Peer> joinedMillis) {
     this.joinedMillis = joinedMillis;
+    this.queries = queries;
     this.bodies = bodies;
     this.savedQueries = savedQueries;
     this.directory = directory;
@@ -173,7 +177,12 @@ public final class QueryChecker {
     if (request.toSign() != null && CsvAnswer.isWanted(call)) {
       throw Refusal.invalid("CSV has no place for a signature; ask for JSON");
     }
-    return read(call, request, isOnlyRun).compose(attempt -> proceed(call, attempt, use));
+    return LastChance.during(
+        read(call, request, isOnlyRun),
+        call.exchange(),
+        request.deadline(),
+        queries,
+        read -> read.compose(attempt -> proceed(call, attempt, use).mapEmpty()));
   }
 
   private CheckedQuery sound(
