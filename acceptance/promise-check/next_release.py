@@ -34,7 +34,12 @@ COUNT = 'newFrames = metrics.registry().counter("peerlog.new.frames");'
 EDITS = {
     "datalog/release/Release.java": [
         (r'(CURRENT = new Release\("[^"]+)', r"\1+next"),
-        (r"new VersionRange\(\d+, (\d+)\)", lambda newest: f"new VersionRange({newest[1]}, {int(newest[1]) + 1})"),
+        (
+            r'(", new VersionRange)\(\d+, (\d+)\)',
+            lambda wire: f"{wire[1]}({wire[2]}, {int(wire[2]) + 1})",
+        ),
+        # The scenario's nodes have confirmed no format, so they still write this release's oldest.
+        (r"(DISK_FORMATS = new VersionRange\(\d+), (\d+)", lambda disk: f"{disk[1]}, {int(disk[2]) + 1}"),
     ],
     "peer/mesh/LaneLinks.java": [
         (r"public void send\(int node, byte\[\] frame\) \{", r"\g<0>" + SEND),

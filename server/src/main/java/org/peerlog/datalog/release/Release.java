@@ -22,7 +22,7 @@ public record Release(String name, VersionRange wire) {
   public static final Release CURRENT = new Release("0.5.0", new VersionRange(17, 20));
 
   /** A node writes the one that its operator has confirmed. */
-  public static final VersionRange DISK_FORMATS = new VersionRange(4, 4);
+  public static final VersionRange DISK_FORMATS = new VersionRange(4, 5);
 
   public Release {
     name = NAME.matcher(name).matches() ? name : UNNAMED;
