@@ -38,6 +38,7 @@ When the reading ends, the file gets a code of the primary's own for the last ve
 ## Wrong guesses
 
 - A new primary that can't check was to wait for its owner. [That failed](bugs/B3224-in-four-states-a-primary-believes-its-replicas.md#the-attempt).
+- A write under the last key made the owner's next signature begin the doubt again, in a placement that was never sent, so that the doubt could not end. The control of B3034 showed it. The primary now says `not_yet`, which changes nothing.
 - The weights were first drawn from the host's random numbers, which gave every seed of the simulations another meaning. They are now derived from the node's secret and the meeting.
   Seed 8546 then showed a needless stop, which has nothing to do with codes, and is not mended. The primary is given a disk of a second history, and the replica notes that conflict. It is then given a disk of a third, which differs from the replica's in a write that nobody saw. The logs are matched, neither end in the note is in them, and the peer asks for a signature. 200,000 further seeds of the code before this change showed no such stop.
 

@@ -8,6 +8,8 @@ public enum LastWriter {
   /** Also if there is no write. */
   THIS_PRIMARY,
   FORMER_PRIMARY,
+  /** None did, under a placement that does not yet require it. A later write will have one. */
+  NOT_YET,
   /** None did, so the next primary could not check that write. */
   UNKNOWN;
 

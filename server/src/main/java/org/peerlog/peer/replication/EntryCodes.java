@@ -57,7 +57,8 @@ final class EntryCodes {
         return i == 0 ? LastWriter.THIS_PRIMARY : LastWriter.FORMER_PRIMARY;
       }
     }
-    return LastWriter.UNKNOWN;
+    boolean awaitsWrite = !keys.isEmpty() && !host.assignment().moves().requiresCodes();
+    return awaitsWrite ? LastWriter.NOT_YET : LastWriter.UNKNOWN;
   }
 
   static boolean hasSum(CodeKey key, Position place, long code) {

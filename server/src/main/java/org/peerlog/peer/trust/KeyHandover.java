@@ -55,6 +55,8 @@ public record KeyHandover(long checkedFromMillis, List<String> formers, List<Str
     return switch (said) {
       case THIS_PRIMARY -> beginningAt(0);
       case FORMER_PRIMARY -> new KeyHandover(0, formers, wrapped);
+      // To begin again would have the owner send this placement before the primary is heard.
+      case NOT_YET -> checkedFromMillis > 0 ? this : beginningAt(nowMillis);
       case UNKNOWN -> beginningAt(nowMillis);
       case null -> this;
     };

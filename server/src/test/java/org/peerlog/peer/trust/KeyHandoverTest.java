@@ -49,6 +49,16 @@ class KeyHandoverTest {
   }
 
   @Test
+  void signingBeforeTheNewKeyIsInUseDoesNotPutTheDemandOff() {
+    var _ = place(OwnerChoices.NONE, 0, 1);
+    OwnerChoices early = said(0, LastWriter.NOT_YET);
+    OwnerChoices later = said(0, LastWriter.THIS_PRIMARY);
+
+    assertThat(checkedFrom(place(early, 0, 1))).isPositive();
+    assertThat(checkedFrom(place(later, 0, 1))).isZero();
+  }
+
+  @Test
   void aReplicaCannotTalkTheCheckAway() {
     long from = checkedFrom(place(OwnerChoices.NONE, 0, 1));
 
