@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P89, P386
-- Tests: ForgedRebuildTest, ForgerySimulationTest, WeightedSumsTest
+- Tests: operator/primary_that_went_back_a_release_is_rebuilt.py, ForgedRebuildTest, ForgerySimulationTest, WeightedSumsTest
 
 ## How it showed
 
@@ -17,3 +17,4 @@ All that it could check was the code on the replica's last entry.
 
 A primary [keeps a code of its own for each version](../primarys-own-codes.md), in its node's folder, and holds a checkpoint to all of them. That takes 28 bytes a write.
 `norAnotherPast` shows the first part. The simulation now expects every forgery to be refused by a primary that has served, and lets a former primary use its key.
+The case shows no bug of 0.4.0: it holds that codes which have gone stale under that release refuse no honest replica.

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * One peer's {@link CodeLedger}: three longs and their checksum for each version. It is not synced,
  * and a damaged record counts as none. Confined to the copy's mailbox.
  *
- * <p>Invariant: after an error the file is deleted, since it may hold a code that was to go.
+ * <p>Invariant: after any error but that of adding a code, the file is deleted, since it may hold a
+ * code that was to go.
  */
 final class CodeLedgerFile implements CodeLedger, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CodeLedgerFile.class);
@@ -61,7 +62,11 @@ final class CodeLedgerFile implements CodeLedger, AutoCloseable {
           var out = ByteBuffer.allocate(BYTES);
           out.putLong(code.place().version()).putLong(code.place().epoch()).putLong(code.mac());
           file.seek(records * BYTES);
-          file.write(out.putInt(checksum(out.array())).array());
+          try {
+            file.write(out.putInt(checksum(out.array())).array());
+          } catch (IOException _) {
+            return; // As on a full disk. The earlier codes are as good as they were.
+          }
           records++;
           last = code;
         });

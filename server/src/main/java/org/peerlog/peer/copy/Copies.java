@@ -310,6 +310,11 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     }
   }
 
+  /** Whether the peer's copy has yet to see a returned note, or lacks the write that one shows. */
+  boolean hasNotesToJudge(Text peer) {
+    return !resources.returnedNotes().of(peer).isEmpty();
+  }
+
   void onRead(ReadListener listener) {
     readListener = listener;
   }

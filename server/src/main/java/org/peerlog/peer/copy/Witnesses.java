@@ -274,7 +274,9 @@ public final class Witnesses implements Links.Listener, AutoCloseable {
     if (!(copies.hosted(peer) instanceof HostedCopy copy)) {
       return Map.of();
     }
-    if (!(copy.notes().own() instanceof Note own) || own.version() < leastVersion) {
+    if (copies.hasNotesToJudge(peer) // One may show a loss, and must not be replaced meanwhile.
+        || !(copy.notes().own() instanceof Note own)
+        || own.version() < leastVersion) {
       return null;
     }
     Map<Integer, Note> notes = new HashMap<>(Map.of(self.node(), own));

@@ -2,11 +2,13 @@ package org.peerlog.peer.replication;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.peerlog.datalog.store.Entry;
 import org.peerlog.datalog.store.FactHasher;
 import org.peerlog.datalog.store.Part;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.SumScan;
+import org.peerlog.datalog.value.MalformedException;
 
 /**
  * Works out a store's sum under a key that did not make its last code. That reads every fact, so it
@@ -32,7 +34,7 @@ final class KeyChange implements AutoCloseable {
 
   /** Returns whether more is left to read. */
   boolean advance() {
-    return scan.advance();
+    return read(scan::advance);
   }
 
   /** As many of them as {@link Store#changesOfSum} covers. */
@@ -47,10 +49,20 @@ final class KeyChange implements AutoCloseable {
 
   /** Reads the rest, and returns the sum of the store's last version. */
   int finish() {
-    return scan.finish().stream()
+    return read(scan::finish).stream()
         .mapToInt(atStart -> (int) (atStart + changeSinceStart))
         .findAny()
         .orElse(EntryCodes.NO_SUM);
+  }
+
+  /** A scan only reports damage. The store must stop for it, or each epoch would end there. */
+  private <T> T read(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (MalformedException unreadable) {
+      store.verifyFacts();
+      throw unreadable;
+    }
   }
 
   @Override

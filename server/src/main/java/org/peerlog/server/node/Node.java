@@ -76,7 +76,7 @@ public final class Node implements AutoCloseable {
   /** Below this, a disk's ordinary hiccup would be taken for a hang. */
   private static final Duration LEAST_STUCK = Duration.ofSeconds(1);
 
-  /** Names a folder of this node's alone, on a volume that does not go back with its data. */
+  /** Names a folder on a volume that does not go back with the node's data. */
   private static final String NOTES_VARIABLE = "PEERLOG_NOTES";
 
   private final NodeFolder folder;
@@ -212,7 +212,7 @@ public final class Node implements AutoCloseable {
     Witnesses witnesses =
         own(new Witnesses(identity, copies, folder, mesh.links(Lane.QUERY), workers));
     if (System.getenv(NOTES_VARIABLE) instanceof String notes && !notes.isEmpty()) {
-      witnesses.alsoKeepOwnNotesIn(Path.of(notes));
+      witnesses.alsoKeepOwnNotesIn(Path.of(notes, folder.address().name()));
     }
     // The links close before their users, so that others fail over at once, not after a flush.
     parts.remove(mesh);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import javax.crypto.spec.SecretKeySpec;
@@ -80,6 +81,29 @@ class FixedWitnessesTest {
     long version = writeAfterASnapshot();
     away.clear();
     goBack();
+    assertStopsFor(version);
+  }
+
+  @Test
+  void aLateWitnessKeepsItsNoteForTheNextTimeThatTheMachinesGoBack() throws IOException {
+    long version = writeAfterASnapshot();
+    away.addAll(OTHERS);
+    goBack();
+    rack.awaitPaired();
+    takeSnapshot("second snapshot");
+    away.clear();
+    // A copy's turn is kept busy, so that it hears of the notes only after they were returned.
+    var turns = new CompletableFuture<Void>();
+    OWN.forEach(node -> hosted(node).post(_ -> turns.join()));
+    for (int node : OWN) {
+      for (int other : OTHERS) {
+        node(node).restored(other);
+      }
+    }
+    var _ = announce();
+    turns.complete(null);
+
+    goBackTo("second snapshot");
     assertStopsFor(version);
   }
 
@@ -169,10 +193,14 @@ class FixedWitnessesTest {
   }
 
   private void takeSnapshot() throws IOException {
+    takeSnapshot("snapshot");
+  }
+
+  private void takeSnapshot(String name) throws IOException {
     stopOwn();
     try (var files = Files.walk(machines)) {
       for (Path file : files.toList()) {
-        Files.copy(file, folder.resolve("snapshot").resolve(machines.relativize(file)));
+        Files.copy(file, folder.resolve(name).resolve(machines.relativize(file)));
       }
     }
     startOwn();
@@ -180,8 +208,12 @@ class FixedWitnessesTest {
   }
 
   private void goBack() {
+    goBackTo("snapshot");
+  }
+
+  private void goBackTo(String name) {
     stopOwn();
-    machines = folder.resolve("snapshot");
+    machines = folder.resolve(name);
     startOwn();
   }
 
