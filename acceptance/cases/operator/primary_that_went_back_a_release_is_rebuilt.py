@@ -47,7 +47,9 @@ def case():
                 return f"the primary refuses an honest replica: {w.status('n0')}"
             write(key)
         for version, expected in states.items():
-            answer = eventually(lambda at=version: (said := w.query("n0", as_of={"x": at}))[0] == "complete" and said[1], 20)
+            answer = eventually(
+                lambda at=version: (said := w.query("n0", as_of={"x": at}))[0] == "complete" and said[1], 20
+            )
             if answer != expected:
                 return f"version {version} gives {answer}, and not {expected}"
         return None
