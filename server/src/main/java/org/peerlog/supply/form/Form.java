@@ -49,9 +49,10 @@ public interface Form {
   }
 
   /**
+   * @param mayRead whether the asker may read a relation. A refusal must tell of no other
    * @throws IllegalArgumentException if the asked peer's facts leave the form no meaning
    */
-  default void check(Snapshot origin) {}
+  default void check(Snapshot origin, Predicate<String> mayRead) {}
 
   default String name() {
     return saved().name();
@@ -70,6 +71,14 @@ public interface Form {
     return saved().withSubjectOf(values, members) instanceof SavedQuery other
         ? FormKinds.of(other)
         : null;
+  }
+
+  default Membership membership() {
+    return saved().isMember();
+  }
+
+  default Form among(Membership members) {
+    return FormKinds.of(saved().among(members));
   }
 
   /** What the engine is asked at a peer with the standard rules. */

@@ -76,6 +76,11 @@ public final class FormRelations implements ProgramExtension {
   private record Traces(Derived set) {}
 
   @Override
+  public Program amended(Program written) {
+    return EarlierRules.amended(written);
+  }
+
+  @Override
   public @Nullable Group groupOf(Program written, String name) {
     return mayHave(name) ? of(written, name) : null;
   }
@@ -111,11 +116,23 @@ public final class FormRelations implements ProgramExtension {
     if (isOfTwins(name) && name.length() > ON_DAY.length()) {
       return List.of(name.substring(ON_DAY.length()));
     }
-    if (TraceRules.SHOWN.get(name) instanceof List<String> shown) {
+    if (TraceRules.shownBy(name) instanceof List<String> shown) {
       return shown;
     }
     return DossierRules.SHOWN.getOrDefault(
         name, List.of(name.equals(IS_DATED) ? "accepted" : name));
+  }
+
+  @Override
+  public List<String> neededExports(String name) {
+    return TraceRules.neededExports(name) instanceof List<String> needed
+        ? needed
+        : ProgramExtension.super.neededExports(name);
+  }
+
+  @Override
+  public int foldedColumn(Index index) {
+    return TraceRules.foldedColumn(index);
   }
 
   /** For a dossier, how many columns it packs of the first of its {@link #writtenNames}. */
@@ -141,7 +158,9 @@ public final class FormRelations implements ProgramExtension {
     if (!of(written, name).open.contains(name)) {
       return DossierRules.fallbackOf(name);
     }
-    return name.equals(DossierRules.RECALL) ? DossierRules.DOSSIER : name;
+    return name.equals(DossierRules.RECALL) && !DossierRules.givesLinesApart(written)
+        ? DossierRules.DOSSIER
+        : name;
   }
 
   /**
@@ -185,7 +204,7 @@ public final class FormRelations implements ProgramExtension {
 
   /** A class whose initializer has once run out of its caller's fuel could never be used. */
   static Program parseForFree(String text) {
-    return Fuel.paidBy((_, _) -> {}, () -> Program.parse(text));
+    return Fuel.paidBy((_, _) -> {}, () -> Program.parseAsWritten(text));
   }
 
   private static Twins twins(Program written) {
