@@ -1,0 +1,24 @@
+# B3540: a lot or value that is written in another way drops its finding, with no `--allow-withdrawals`
+
+- Status: open
+- Promises: P253, P244, P246
+- Tests: forms/respelt_lot_drops_its_finding.py
+- Kind: false-pass
+- Symptom: A night's file has a notice's lot, or a restricted value, with two spaces, a no-break space or full-width letters. It is taken with no word, and the recall or screen that failed now passes.
+- Workaround: None. 0.4.0 refuses the write.
+
+## How it showed
+
+An independent test of the fixes found it at 3115d42b. **It is a regression:** the case passes on 0.4.0.
+
+- **Steps:** SN-1 holds lot `HT 4711` of PIN, and a notice names that lot, so `recalls` has a finding. A write replaces the notice with one for `HT  4711`, with no option. It is taken, and `recalls` is complete with no finding. So it is for a row of `restricted`, and `screen`.
+- **Seen:** with two spaces, an inner U+00A0, full-width letters, a soft hyphen, U+200B, `İ` for `I`, `º` for `o`, and half-width kana. The first three in 2 of 2 runs, the others once. A change of case alone keeps the finding.
+
+## Cause
+
+The checks compare by `Folding.keyOf` (`TraceTable.keyOf`), but the forms and the standard rules still compare by `upper(trim(…))`. `DroppedRowCheck` so takes the row for one that stays.
+From reading the code, `NoticeLotCheck.meet`, `TopicCheck` and `CoveredDeclarationCheck.hasAnother` also take such spellings for one, and so let them through.
+
+## A possible fix
+
+Use the forms' own key in the checks. If the forms come to use `Folding`, the checks must still use `upper(trim(…))` for as long as an asker on 0.4.0, or a peer with its rules, compares by that.
