@@ -37,6 +37,7 @@ import org.peerlog.peer.access.Keyrings;
 import org.peerlog.peer.access.Signers;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.config.DiskFormat;
+import org.peerlog.peer.config.JoinTimes;
 import org.peerlog.peer.config.KnownOwners;
 import org.peerlog.peer.config.NodeFolder;
 import org.peerlog.peer.config.Settings;
@@ -76,7 +77,7 @@ public final class Node implements AutoCloseable {
   /** Below this, a disk's ordinary hiccup would be taken for a hang. */
   private static final Duration LEAST_STUCK = Duration.ofSeconds(1);
 
-  /** Names a folder of this node's alone, on a volume that does not go back with its data. */
+  /** Names a folder on a volume that does not go back with the node's data. */
   private static final String NOTES_VARIABLE = "PEERLOG_NOTES";
 
   private final NodeFolder folder;
@@ -212,7 +213,7 @@ public final class Node implements AutoCloseable {
     Witnesses witnesses =
         own(new Witnesses(identity, copies, folder, mesh.links(Lane.QUERY), workers));
     if (System.getenv(NOTES_VARIABLE) instanceof String notes && !notes.isEmpty()) {
-      witnesses.alsoKeepOwnNotesIn(Path.of(notes));
+      witnesses.alsoKeepOwnNotesIn(Path.of(notes, folder.address().name()));
     }
     // The links close before their users, so that others fail over at once, not after a flush.
     parts.remove(mesh);
@@ -220,6 +221,8 @@ public final class Node implements AutoCloseable {
     parts.push(copies::retirePrimaries);
     parts.push(witnesses::announce);
     var access = new Services.Access(keyrings, providers, disclosures, clock);
+    var joinTimes = new JoinTimes(folder.root(), folder.get(), clock);
+    folder.onDirectoryChange(joinTimes::follow);
     var services =
         new Services(
             folder.address(),
@@ -232,7 +235,8 @@ public final class Node implements AutoCloseable {
             new Services.Host(
                 mesh.links(Lane.QUERY).releases(),
                 () -> machineState(data, console, mesh, diskFormat),
-                () -> TextFiles.read(folder.root().resolve(NodeFolder.AUTHORITY))),
+                () -> TextFiles.read(folder.root().resolve(NodeFolder.AUTHORITY)),
+                joinTimes::millisOf),
             () ->
                 new RecordSignature.Signer(
                     folder.credentials(),

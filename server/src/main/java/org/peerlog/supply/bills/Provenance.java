@@ -23,8 +23,10 @@ import org.peerlog.datalog.value.Value;
  *       dropped the line that said so.
  *   <li>{@code (product, "", "has version V of N", 0, "")} and {@code "was written at T"}: the
  *       {@link Edition} of its last document.
- *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS}, {@link #RAW_IN_DOUBT} or {@link
- *       #RAW_BY_FILES}.
+ *   <li>{@code (number, "", mark, 0, "")}: {@link #HAS_STATEMENTS}, {@link #STATES_CONTENTS},
+ *       {@link #RAW_IN_DOUBT} or {@link #RAW_BY_FILES}.
+ *   <li>{@code (product, "", "had the documents D…", 0, "")}: see {@link FormerDocuments}.
+ *   <li>{@code ("", "", statement, 0, "")}: {@link #ENDS_A_FILE}.
  * </ul>
  *
  * <p>Under rules that do not declare the relation, every row counts as the files'.
@@ -47,11 +49,22 @@ public final class Provenance {
   /** Marks a product whose document's statements are recorded. Release 0.2.0 kept only lines. */
   public static final String HAS_STATEMENTS = "has its statements recorded";
 
-  /** Marks a row of {@code raw} that a document without that mark, or the files, may have given. */
+  /** Marks a product whose document called parts empty for their contents, not dependencies. */
+  static final String STATES_CONTENTS = "states what its empty parts contain";
+
+  /**
+   * Marks a row of {@code raw} that a document with no statements, or the files, may have given.
+   */
   public static final String RAW_IN_DOUBT = "is raw by an unknown source";
 
   /** Marks a row of {@code raw} that would be in doubt, if the files had not given it since. */
   public static final String RAW_BY_FILES = "is raw by the files";
+
+  /**
+   * Begins the statement that a file of bills ended with a line. Its name, start and length follow,
+   * and the line.
+   */
+  public static final String ENDS_A_FILE = "is the end of ";
 
   /** One row. Its line has no part if it is not about a line. */
   public record Entry(Line line, String source) {
@@ -82,6 +95,7 @@ public final class Provenance {
   private static final String BOUGHT_FROM = "was bought from ";
   private static final String HAS_VERSION = "has version ";
   private static final String WRITTEN_AT = "was written at ";
+  private static final String HAD_DOCUMENTS = "had the documents ";
   private static final int SOURCE = 4;
   private static final Value NO_PART = Value.of("");
 
@@ -94,7 +108,10 @@ public final class Provenance {
     this.stored = stored;
     this.edits = edits;
     this.isRecorded = isRecorded;
-    this.isEmpty = !isRecorded || stored.isEmpty(RELATION);
+    this.isEmpty =
+        !isRecorded
+            || stored.isEmpty(RELATION)
+            || stored.rows(RELATION).allMatch(row -> row[0].equals(NO_PART));
   }
 
   /** A member may have a relation of that name for something else. */
@@ -162,6 +179,13 @@ public final class Provenance {
         .map(statement -> statement.substring(start.length()));
   }
 
+  /** Whether a release after 0.3.0 has made this statement about a product. */
+  static boolean showsALaterImport(String statement) {
+    return statement.equals(STATES_CONTENTS)
+        || statement.startsWith(HAS_VERSION)
+        || statement.startsWith(WRITTEN_AT);
+  }
+
   Edition editionOf(String product) {
     return new Edition(
         statementsAfter(HAS_VERSION, product)
@@ -184,10 +208,27 @@ public final class Provenance {
     }
   }
 
+  FormerDocuments formerDocumentsOf(String product) {
+    return new FormerDocuments(
+        statementsAfter(HAD_DOCUMENTS, product)
+            .flatMap(rest -> Stream.of(rest.split(" ", -1)))
+            .toList());
+  }
+
+  void setFormerDocuments(String product, FormerDocuments former) {
+    statementsAfter(HAD_DOCUMENTS, product)
+        .forEach(rest -> set(product, HAD_DOCUMENTS + rest, FILES, false));
+    if (!former.digests().isEmpty()) {
+      set(product, HAD_DOCUMENTS + String.join(" ", former.digests()), FILES, true);
+    }
+  }
+
   /** Of a product that is retired. */
   public void forgetDocument(String product) {
     retract(product, HAS_STATEMENTS);
+    retract(product, STATES_CONTENTS);
     setEdition(product, Edition.UNKNOWN);
+    setFormerDocuments(product, new FormerDocuments(List.of()));
   }
 
   void setFormerSupplier(String number, String supplier, boolean isOne) {

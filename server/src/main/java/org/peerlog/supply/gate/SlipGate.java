@@ -27,6 +27,9 @@ public final class SlipGate {
       List.of(
           new TitleCheck(),
           new ShortBillCheck(),
+          new CutFieldCheck(),
+          new LostTailCheck(),
+          new LostBillCheck(),
           new ShortProductListCheck(),
           new WithdrawalCheck(),
           new UnitCheck(),

@@ -36,7 +36,7 @@ class HiddenWithdrawalsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hinge", "417"})
+  @ValueSource(strings = {"hinge", "417", "HIGNE", "00471"})
   void aRespeltRevokedRowIsRefusedUnderTheSitesCover(String part) throws IOException {
     registerRevoking(part).file("site_certificate.csv", Workshop.SITES + SITE + "\n");
     assertThat(acme.refusal("sync")).contains("would still pass");
@@ -99,7 +99,10 @@ class HiddenWithdrawalsTest {
     assertThat(acme.file("bom.csv", bill + "31-DEC-12\n").map(mapping).refusal("sync"))
         .contains("no end");
 
-    acme.file("bom.csv", bill + "31-DEC-2012\n").map(mapping).run("sync").expect(0);
+    acme.file("bom.csv", bill + "31-DEC-2012\n")
+        .map(mapping)
+        .run("sync", "--allow-removals")
+        .expect(0);
     assertThat(acme.bill()).containsExactly("DOOR,HINGE,acme,2");
   }
 

@@ -124,7 +124,17 @@ final class TestApi implements AutoCloseable {
             TwoCopies.DIRECTORY.nodes().getFirst(),
             () -> TwoCopies.DIRECTORY,
             copies::get,
-            this::admit,
+            new Queries() {
+              @Override
+              public CompletionStage<Admission> admit(Question question) {
+                return TestApi.this.admit(question);
+              }
+
+              @Override
+              public boolean refusesUnready(Duration age, Duration allowed) {
+                return isBusy;
+              }
+            },
             memory,
             new Services.Access(
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
@@ -140,7 +150,8 @@ final class TestApi implements AutoCloseable {
                         4,
                         MachineState.Membership.CURRENT,
                         _ -> LinkState.UP),
-                () -> ""),
+                () -> "",
+                _ -> 0),
             () -> {
               throw new IllegalStateException("this node has no key");
             },
