@@ -1,11 +1,8 @@
 # B3544: the launcher switches off the logs that `JAVA_TOOL_OPTIONS` asks for
 
-- Status: open
-- Promises: none
+- Status: mended
+- Promises: P207
 - Tests: forms/launcher_switches_off_javas_logs.py
-- Kind: operations
-- Symptom: A log of the collector that `JAVA_TOOL_OPTIONS` or `JDK_JAVA_OPTIONS` asks for is made, and stays empty.
-- Workaround: Put `-Xlog` in `PEERLOG_JAVA_OPTS`.
 
 ## How it showed
 
@@ -15,6 +12,6 @@ An independent test of the fixes found it at 3115d42b, with `peerlog --version`.
 
 The launcher now gives `-Xlog:disable`. Java reads those two variables before the command line, so that undoes them.
 
-## A possible fix
+## Fix
 
-Switch off only standard output, with `-Xlog:all=off:stdout`.
+The launcher switches off only the log on standard output.
