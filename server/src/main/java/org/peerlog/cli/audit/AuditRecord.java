@@ -27,6 +27,7 @@ import org.peerlog.client.Query;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
 import org.peerlog.peer.config.TextFiles;
+import org.peerlog.peer.file.Durable;
 import org.peerlog.peer.record.RecordHead;
 import org.peerlog.peer.record.RecordSignature;
 import org.peerlog.peer.trust.TrustException;
@@ -113,6 +114,9 @@ public record AuditRecord(
     if (Files.exists(file, NOFOLLOW_LINKS) && !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
       // Replacing a pipe, a device or a link, such as /dev/stdout, would delete it.
       Files.writeString(file, text);
+      if (Files.isRegularFile(file)) {
+        Durable.sync(file);
+      }
     } else {
       TextFiles.replace(file, text);
     }

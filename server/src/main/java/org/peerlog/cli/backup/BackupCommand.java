@@ -24,7 +24,9 @@ import org.peerlog.datalog.store.StoreFailedException;
 import org.peerlog.datalog.store.StoreSettings;
 import org.peerlog.datalog.store.Stores;
 import org.peerlog.datalog.value.MalformedException;
+import org.peerlog.peer.config.TextFiles;
 import org.peerlog.peer.copy.Backup;
+import org.peerlog.peer.file.Durable;
 import org.peerlog.peer.store.rocks.RocksStores;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,8 +44,6 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  peerlog backup --cluster DIR --at acme acme.zip")
 public final class BackupCommand implements Callable<Integer> {
-  private static final int MOST_LINKS = 40;
-
   @Parameters(
       paramLabel = "FILE",
       description =
@@ -63,7 +63,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    file = behindLinks(file);
+    file = TextFiles.behindLinks(file);
     Path folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
     if (!Files.isDirectory(folder) || (Files.exists(file) && !Files.isRegularFile(file))) {
       throw Failure.badInput(file + " is no place for a file; name one in a folder that exists");
@@ -85,26 +85,12 @@ public final class BackupCommand implements Callable<Integer> {
               .formatted(file, loss.get()));
     }
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel names = FileChannel.open(folder)) {
-      names.force(true);
-    }
+    Durable.sync(folder);
     Screen.say(
         "Saved %s at version %d to %s (%s)."
             .formatted(
                 label.peer(), label.version(), file, Screen.count(Files.size(file), "byte")));
     return Exit.OK;
-  }
-
-  /** A link may lead to a file that is yet to be made. */
-  private static Path behindLinks(Path named) throws IOException {
-    Path path = named;
-    for (int links = 0; Files.isSymbolicLink(path); links++) {
-      if (links == MOST_LINKS) {
-        throw Failure.badInput(named + " is a loop of symbolic links");
-      }
-      path = path.resolveSibling(Files.readSymbolicLink(path));
-    }
-    return path;
   }
 
   private static void download(PeerClient peer, Path draft) throws IOException {

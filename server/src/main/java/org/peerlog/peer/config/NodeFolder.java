@@ -480,7 +480,7 @@ public final class NodeFolder implements Supplier<Directory> {
     } catch (TrustException e) {
       LOG.warn("{}: {}", file, e.getMessage());
     }
-    TextFiles.replace(file, signed.text());
+    TextFiles.replaceEvenALink(file, signed.text());
   }
 
   private Credentials readCredentials() {

@@ -26,6 +26,15 @@ public final class Ownership {
     }
   }
 
+  /** False if that can't be told. */
+  public static boolean isThisUsers(Path file) {
+    try {
+      return Files.getOwner(file).getName().equals(System.getProperty("user.name"));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** As {@link #match}, for a folder and all that is in it. */
   public static void matchAllIn(Path folder, Path model) throws IOException {
     try (Stream<Path> paths = Files.walk(folder)) {

@@ -10,6 +10,7 @@ import java.util.List;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.config.NodeFolder;
 import org.peerlog.peer.config.TextFiles;
+import org.peerlog.peer.file.Durable;
 import org.peerlog.peer.trust.AuthorityChain;
 import org.peerlog.peer.trust.Keys;
 import org.peerlog.peer.trust.Pem;
@@ -34,7 +35,8 @@ public final class Welcome {
     files.put(NodeFolder.DIRECTORY, TextFiles.read(admin.directoryFile()));
     nodes.forEach(node -> files.put(certificateOf(node), TextFiles.read(admin.issuedFile(node))));
     Path folder = admin.directoryFile().resolveSibling("replies").resolve(nodes.getFirst());
-    Path file = Files.createDirectories(folder).resolve(FILE);
+    Durable.createFolder(folder);
+    Path file = folder.resolve(FILE);
     TextFiles.replace(file, new Bundle(files).text(Bundle.Kind.WELCOME));
     return file;
   }
