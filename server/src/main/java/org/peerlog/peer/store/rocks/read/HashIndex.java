@@ -6,7 +6,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -78,7 +77,7 @@ public final class HashIndex implements AutoCloseable {
 
   private final HashIndexLayout layout;
   private final ReadResources node;
-  private final FileChannel channel;
+  private final SharedFile channel;
 
   /** Null if all of the file is in memory. */
   private final @Nullable ReadAhead readAhead;
@@ -103,7 +102,7 @@ public final class HashIndex implements AutoCloseable {
     if (Files.size(file) != layout.fileBytes()) {
       throw new IOException("the file has the wrong length");
     }
-    this.channel = FileChannel.open(file);
+    this.channel = new SharedFile(file);
     this.reservedBytes =
         node.reserveForFile(HashIndexLayout.directoryBytes(layout.bins()), layout.fileBytes());
     boolean isLinux = System.getProperty("os.name").equals("Linux");
@@ -182,7 +181,9 @@ public final class HashIndex implements AutoCloseable {
       MemorySegment start = arena.allocate(reservedBytes, Long.BYTES);
       for (long at = 0; at < reservedBytes; at += PIECE_BYTES) {
         readFully(
-            channel, piece.clear().limit((int) Math.min(PIECE_BYTES, reservedBytes - at)), at);
+            channel::read,
+            piece.clear().limit((int) Math.min(PIECE_BYTES, reservedBytes - at)),
+            at);
         MemorySegment.copy(piece.array(), 0, start, ValueLayout.JAVA_BYTE, at, piece.limit());
       }
       loaded = start;
@@ -207,7 +208,7 @@ public final class HashIndex implements AutoCloseable {
     if (from + length <= start.byteSize()) {
       MemorySegment.copy(start, ValueLayout.JAVA_BYTE, from, bytes, 0, length);
     } else {
-      readFully(channel, ByteBuffer.wrap(bytes), from);
+      readFully(channel::read, ByteBuffer.wrap(bytes), from);
     }
     return bytes;
   }
@@ -227,7 +228,11 @@ public final class HashIndex implements AutoCloseable {
     return bin;
   }
 
-  static void readFully(FileChannel channel, ByteBuffer bytes, long position) throws IOException {
+  interface Source {
+    int read(ByteBuffer bytes, long position) throws IOException;
+  }
+
+  static void readFully(Source channel, ByteBuffer bytes, long position) throws IOException {
     for (long at = position; bytes.hasRemaining(); ) {
       int count = channel.read(bytes, at);
       if (count < 0) {

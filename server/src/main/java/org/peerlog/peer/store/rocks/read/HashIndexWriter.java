@@ -209,7 +209,7 @@ final class HashIndexWriter {
         ByteBuffer.allocate(Math.toIntExact(partition.spilledBytes + partition.buffer.size()));
     for (int i = 0; i < partition.pieces.size(); i += 2) {
       items.limit(items.position() + (int) partition.pieces.getLong(i + 1));
-      HashIndex.readFully(spill, items, partition.pieces.getLong(i));
+      HashIndex.readFully(spill::read, items, partition.pieces.getLong(i));
     }
     var checksum = new CRC32C();
     checksum.update(items.array(), 0, items.position());
