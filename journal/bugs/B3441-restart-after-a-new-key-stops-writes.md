@@ -1,11 +1,8 @@
 # B3441: a node that restarts just after its new key was installed waits for itself
 
-- Status: open
+- Status: mended
 - Promises: P38, P93
-- Tests: membership/restart_after_a_new_key_stops_writes.py
-- Kind: operations
-- Symptom: If a node is restarted or crashes in the moment after `member install` has given it a new key, it serves nothing, and its peers take no writes, until each owner signs. The status says "Start its node" of the node that is running.
-- Workaround: After installing a new key, wait until `peerlog status` says that all is well before any restart. Otherwise sign what the replica's status prints.
+- Tests: MovesTest, membership/restart_after_a_new_key_stops_writes.py
 
 ## How it showed
 
@@ -19,6 +16,10 @@ This is not B212, in which the other copy restarts and an old machine may be a t
 
 That this process once had the former key is known only in memory (`Stamping.ownKeys`). `MemberFolder.install` overwrites the former key, and says that it is done before the running node has looked at its folder. A process that starts with the new key can't answer the roll call for the former one, and nobody else can. This is from reading the code.
 
-## A possible fix
+## Fix
 
-When a serving node takes a new key, have it first save in its folder a farewell for the former key, signed with that key, and show it after a restart. Have `member install` wait until a running node has done that, and say so if none has. Where the former key's address is the node's own, the status should not say "Start its node".
+A copy that takes a new key while it serves saves its former keys in `former-keys/` (`FormerKeysFile`), and answers for them after a restart. The note counts only with that new key and under that placement, so a copied folder with a key of its own gains nothing by it.
+`member install` waits up to 5 s until a running node's copies have saved that, and names any that has not. No frame changes, and 0.4.0 ignores the folder.
+
+A node that crashes while the command is still waiting is in the place of one that was given its key while it was stopped. Nothing on its disk tells it from a copy of a folder whose original runs on, so its peer waits for the owner, as the manual says.
+`MovesTest.aRestartJustAfterANewKeyNeedsNoSignature` shows the bug, also on an old disk, and the simulation of moves now copies the note with a folder.

@@ -1,11 +1,8 @@
 # B3443: a power cut soon after `cluster init` leaves a cluster that can't start
 
-- Status: open
+- Status: mended
 - Promises: P3, P1, P38
 - Tests: membership/power_cut_after_init_leaves_no_cluster.py
-- Kind: operations
-- Symptom: If the machine loses power within about half a minute of `cluster init`, every certificate and directory is empty, also the authority's. No node starts, so the writes that were acknowledged meanwhile can't be read.
-- Workaround: Run `sync` after `cluster init` and `authority init`. After such a cut, make a new cluster, and move each folder `data/peers/PEER` into it as the runbook says for a trial cluster.
 
 ## How it showed
 
@@ -18,6 +15,8 @@ The promise check's power cuts miss this, since they put only `data/` on the dis
 
 `TextFiles.create` syncs neither the file nor its name. `ClusterInit` and `AuthorityFolder.create` write all of those files with it. The node's later syncs make the names durable, and not the contents.
 
-## A possible fix
+## Fix
 
-Have `TextFiles.create` write a synced draft and rename it, as `replace` does. That mends B3444 too. `AuditRecord` also saves `--record` files with no sync; that was not tried.
+`TextFiles.create` and `createSecret` write a synced draft, rename it, and sync the folder, as `replace` does. So a crash leaves no empty key either, and a draft that fails is deleted.
+The folder of a `welcome.txt`, and a record that is saved through a link, were not synced either, and now are. The other files that are written by hand were read: each is synced, or is a cache, or has a checksum.
+It costs two syncs for each new file. The case cuts a real file system's power, which no unit test can.

@@ -1,11 +1,8 @@
 # B3444: a power cut after an admission stops the authority
 
-- Status: open
+- Status: mended
 - Promises: P93, P192
 - Tests: membership/power_cut_after_an_admission_stops_the_authority.py
-- Kind: operations
-- Symptom: If the administrator's machine loses power, or its drive is pulled, within about half a minute after `authority admit` has ended, the new certificate is empty. Every later command of the authority then fails, so no member can be removed, moved or admitted.
-- Workaround: Run `sync` after each command of the authority. After such a cut, put the node's `node.pem` in place of the empty file in `issued/`.
 
 ## How it showed
 
@@ -18,6 +15,6 @@ membership.md says to keep this folder offline, so it may well be on a drive tha
 `IssuedCertificates.replace` saves a node's first certificate with `TextFiles.create`, which does not sync, though the directory that lists the node is synced. `IssuedCertificates.all` parses every file at every step, and one bad file ends the step.
 By the code, a renewal's `issued/earlier/*.pem` and the first files of `RemovedPeers` are written in the same way.
 
-## A possible fix
+## Fix
 
-That of B3443. Also let `admit` replace a certificate that can't be read, and let the other steps say which request to admit again.
+That of [B3443](B3443-power-cut-after-init-leaves-no-cluster.md). A certificate that is already empty still ends every step, with its name: put the node's `node.pem` in its place.

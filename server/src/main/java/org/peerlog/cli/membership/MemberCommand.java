@@ -15,6 +15,7 @@ import org.peerlog.peer.trust.Claims;
 import org.peerlog.peer.trust.Endpoint;
 import org.peerlog.peer.trust.JoinRequest;
 import org.peerlog.peer.trust.Keys;
+import org.peerlog.server.node.KeyTakeover;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -88,6 +89,7 @@ public final class MemberCommand {
           List<Path> files)
       throws IOException {
     var member = new MemberFolder(folder);
+    Optional<String> formerKey = member.keyFingerprint();
     MemberFolder.Installed installed =
         files.size() == 1 && Bundle.isOne(files.getFirst())
             ? new Welcome(files.getFirst()).installIn(member)
@@ -102,6 +104,15 @@ public final class MemberCommand {
         "The authority's key, to compare with the administrator: "
             + Keys.fingerprint(installed.authority().getPublicKey()));
     Screen.say("Next, start the node with `peerlog node " + folder + "`, unless it is running.");
+    String key = Keys.fingerprint(installed.certificate().getPublicKey());
+    if (!formerKey.orElse(key).equals(key)) {
+      for (String peer :
+          KeyTakeover.await(folder, key, Claims.of(installed.certificate()).peers())) {
+        Screen.say(
+            "Its copy of %s has not taken the new key while serving. Run `peerlog status` before any restart."
+                .formatted(peer));
+      }
+    }
   }
 
   private static <T> T or(@Nullable T given, Optional<T> before, String option) {

@@ -54,6 +54,10 @@ final class CopyRecords {
     return byName.get(HostedCopy.nameOf(peer));
   }
 
+  FormerKeysFile formerKeysFile(Peer peer) {
+    return FormerKeysFile.of(folder.resolveSibling(""), HostedCopy.nameOf(peer));
+  }
+
   ReachedFile reachedFile(Peer peer) {
     return new ReachedFile(folder.resolveSibling("reached"), HostedCopy.nameOf(peer));
   }

@@ -72,6 +72,16 @@ final class NodeReplicatorHost implements ReplicatorHost {
   }
 
   @Override
+  public List<String> formerKeys(long placement) {
+    return node.records().formerKeysFile(copy.peer()).read(key(), placement);
+  }
+
+  @Override
+  public void saveFormerKeys(long placement, List<String> keys) {
+    node.records().formerKeysFile(copy.peer()).save(key(), placement, keys);
+  }
+
+  @Override
   public Assignment assignment() {
     return copy.assignment();
   }

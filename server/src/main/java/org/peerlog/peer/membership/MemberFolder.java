@@ -133,6 +133,15 @@ public record MemberFolder(Path root) {
     return new Installed(directory.authorities().latest(), certificate, directory);
   }
 
+  /** Of the key that the node starts with. Empty if that can't be read. */
+  public Optional<String> keyFingerprint() {
+    try {
+      return present(NodeFolder.KEY, Pem::keys).map(keys -> Keys.fingerprint(keys.getPublic()));
+    } catch (ConfigException _) {
+      return Optional.empty();
+    }
+  }
+
   /** What the node last asked to be, or else is now: what an owner signs for. */
   public JoinRequest lastRequest() {
     return present(REQUEST, JoinRequest::read)

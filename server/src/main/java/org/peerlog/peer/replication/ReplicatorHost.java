@@ -21,6 +21,12 @@ public interface ReplicatorHost {
   /** The key with which this very process served the peer under an earlier directory, if any. */
   @Nullable String lastServingKey();
 
+  /** What {@link #saveFormerKeys} last saved, if that was with this key and this placement. */
+  List<String> formerKeys(long placement);
+
+  /** The keys that this copy has given up while it was serving. It does not fail. */
+  void saveFormerKeys(long placement, List<String> keys);
+
   /** What {@link #save} last saved, if anything. */
   @Nullable CopyRecord record();
 

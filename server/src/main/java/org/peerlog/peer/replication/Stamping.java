@@ -28,7 +28,7 @@ final class Stamping {
   private final ReplicatorHost host;
   private final Consumer<Runnable> outbox;
 
-  /** A folder with a new key may be a copy, so only a process that was serving has its old keys. */
+  /** A folder with a new key may be a copy, so only a copy that was serving keeps its old keys. */
   private final List<String> ownKeys = new ArrayList<>();
 
   private @Nullable RollCall call;
@@ -46,6 +46,7 @@ final class Stamping {
     this.host = host;
     this.outbox = outbox;
     ownKeys.add(host.key());
+    ownKeys.addAll(host.formerKeys(present()));
     if (host.lastServingKey() instanceof String key && moves().removedKeys().contains(key)) {
       ownKeys.add(key); // A peer that comes back has a new copy, and no successor of its last.
     }
@@ -54,6 +55,9 @@ final class Stamping {
   /** This process was serving under the last placement, and still is. */
   void succeed(Stamping last) {
     last.ownKeys.stream().filter(key -> !ownKeys.contains(key)).forEach(ownKeys::add);
+    if (ownKeys.size() > 1) {
+      host.saveFormerKeys(present(), List.copyOf(ownKeys.subList(1, ownKeys.size())));
+    }
   }
 
   long present() {

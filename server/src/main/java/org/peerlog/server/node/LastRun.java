@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.config.TextFiles;
 import org.slf4j.Logger;
@@ -45,6 +46,16 @@ record LastRun(Path file, String key, String machine, Path data) implements Auto
     }
     save(RUNNING);
     return this;
+  }
+
+  /** The data folder of a run that has begun and not stopped in order, if there is one. */
+  static @Nullable Path unendedIn(Path nodeFolder) {
+    try {
+      List<String> last = Files.readAllLines(nodeFolder.resolve("last-run.txt"));
+      return last.size() >= 4 && last.get(3).equals(RUNNING) ? Path.of(last.get(2)) : null;
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private void checkIsOver(String lastMachine, String lastData, boolean wasRunning) {

@@ -344,6 +344,7 @@ final class MovesSimulation {
                 : anySnapshot();
         fresh.crashOnto(copied.disk);
         fresh.copy.record = copied.record;
+        fresh.copy.formerKeys = original.copy.formerKeys;
       }
     }
     if (signsOff) {

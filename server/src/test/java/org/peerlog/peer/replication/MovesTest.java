@@ -336,6 +336,18 @@ class MovesTest {
     assertThat(takesAWrite()).isEqualTo(isServing);
   }
 
+  @ParameterizedTest(name = "node {0}, which restarts on an old disk: {1}")
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void aRestartJustAfterANewKeyNeedsNoSignature(int node, boolean isOld) {
+    Host host = peer.host(node);
+    Image old = host.copy.disk();
+    assertThat(takesAWrite()).isTrue();
+    force(0, 1, peer.withNewKey(node), false, null, false);
+    peer.changeKey(host);
+    host.crashOnto(isOld ? old : host.copy.disk());
+    assertThat(takesAWrite()).isTrue();
+  }
+
   @Test
   void aMachineThatComesBackWithANewKeyAnswersForItsOldOne() {
     force(0, 1, peer.withNewKey(1), false, null, true);

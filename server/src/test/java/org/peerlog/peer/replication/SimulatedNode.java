@@ -56,6 +56,9 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   long secret;
   @Nullable String lastServingKey;
 
+  /** In the node's own folder. */
+  Map<String, List<String>> formerKeys = Map.of();
+
   /** In the node's own folder, so it outlives the disk. */
   @Nullable CopyRecord record;
 
@@ -275,6 +278,16 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   @Override
   public @Nullable String lastServingKey() {
     return lastServingKey;
+  }
+
+  @Override
+  public List<String> formerKeys(long placement) {
+    return formerKeys.getOrDefault(key + " " + placement, List.of());
+  }
+
+  @Override
+  public void saveFormerKeys(long placement, List<String> keys) {
+    formerKeys = Map.of(key + " " + placement, keys);
   }
 
   @Override
