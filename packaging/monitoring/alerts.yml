@@ -43,7 +43,7 @@ groups:
           summary: One of three copies has fallen behind. Writes stop if another fails.
           description: Bring it back. Run peerlog status for the reason.
       - alert: PeerlogDiskNearlyFull
-        expr: peerlog_disk_free_bytes < peerlog_disk_size_bytes / 10 and peerlog_disk_free_bytes < 10 * 2^30
+        expr: peerlog_disk_free_bytes < peerlog_disk_size_bytes / 10 and peerlog_disk_free_bytes < 10 * 2^30 or peerlog_disk_free_bytes < peerlog_disk_needed_bytes
         for: 5m
         labels: {severity: warning}
         annotations:

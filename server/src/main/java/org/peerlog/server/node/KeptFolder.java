@@ -23,6 +23,7 @@ import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.kept.KeptFiles;
 import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.store.DiskReserve;
 import org.peerlog.peer.process.Failures;
 import org.peerlog.peer.process.OpenFiles;
 import org.peerlog.peer.process.OwnThread;
@@ -38,6 +39,9 @@ final class KeptFolder implements KeptFiles, AutoCloseable {
 
   /** So that many audits' records share one write. */
   private static final Duration GATHER = Duration.ofMillis(50);
+
+  /** Others fill the disk too, and the tables give way though nobody asks for them. */
+  private static final Duration LOOK_AT_DISK = Duration.ofSeconds(1);
 
   private static final Duration LONGEST_CLOSE = Duration.ofSeconds(1);
   private static final int MOST_OPEN = OpenFiles.share(32, 256);
@@ -89,7 +93,7 @@ final class KeptFolder implements KeptFiles, AutoCloseable {
   public boolean write(String name, int offset, byte[] bytes, int length) {
     try {
       Files.createDirectories(folder);
-      if (folder.toFile().getUsableSpace() < SpillFiles.FREE_BYTES_KEPT + length) {
+      if (!DiskReserve.QUERY.allows(folder, length)) {
         return false;
       }
       try (var file = FileChannel.open(folder.resolve(name), CREATE, WRITE)) {
@@ -135,7 +139,7 @@ final class KeptFolder implements KeptFiles, AutoCloseable {
 
   private void run() {
     for (boolean isLast = false; !isLast; ) {
-      wakes.acquireUninterruptibly();
+      awaitWork();
       isLast = isClosed;
       wakes.drainPermits();
       Failures.guarded(this::maintain).run();
@@ -152,8 +156,19 @@ final class KeptFolder implements KeptFiles, AutoCloseable {
     ended.countDown();
   }
 
+  private void awaitWork() {
+    try {
+      var _ = wakes.tryAcquire(LOOK_AT_DISK.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      // Only closing ends this thread.
+    }
+  }
+
   private void maintain() {
     store.maintain();
+    while (!isClosed && !DiskReserve.QUERY.allows(folder, 0) && store.giveUpSegment()) {
+      store.maintain();
+    }
     Directory now = directory.get();
     if (!now.equals(followed)) {
       followed = now;

@@ -224,7 +224,7 @@ public final class Node implements AutoCloseable {
             savedQueries,
             new Services.Host(
                 mesh.links(Lane.QUERY).releases(),
-                () -> machineState(data, console, mesh, diskFormat),
+                () -> machineState(data, stores, console, mesh, diskFormat),
                 () -> TextFiles.read(folder.root().resolve(NodeFolder.AUTHORITY))),
             () ->
                 new RecordSignature.Signer(
@@ -254,6 +254,10 @@ public final class Node implements AutoCloseable {
     noteMovedPeers(disclosures);
     Gauge.builder("peerlog.disk.free", () -> data.toFile().getUsableSpace())
         .description("Free space on the disk of the node's data")
+        .baseUnit("bytes")
+        .register(metrics);
+    Gauge.builder("peerlog.disk.needed", stores::neededFreeBytes)
+        .description("The free space that it takes to rewrite the largest store")
         .baseUnit("bytes")
         .register(metrics);
     Gauge.builder("peerlog.disk.size", () -> data.toFile().getTotalSpace())
@@ -303,10 +307,12 @@ public final class Node implements AutoCloseable {
         why);
   }
 
-  private MachineState machineState(Path data, ConsolePort console, Mesh mesh, int diskFormat) {
+  private MachineState machineState(
+      Path data, RocksStores stores, ConsolePort console, Mesh mesh, int diskFormat) {
     return new MachineState(
         data.toFile().getUsableSpace(),
         data.toFile().getTotalSpace(),
+        stores.neededFreeBytes(),
         folder.credentials().certificate().getNotAfter().toInstant(),
         console.expiry(),
         diskFormat,

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.memory.SpillSpace;
+import org.peerlog.datalog.store.DiskReserve;
 import org.peerlog.peer.process.Heartbeat;
 import org.peerlog.peer.process.OwnThread;
 import org.slf4j.Logger;
@@ -33,8 +34,6 @@ final class SpillFiles implements SpillSpace {
 
   /** The JDK keeps a native buffer for each thread, as large as its largest read or write. */
   private static final int PIECE_BYTES = 128 << 10;
-
-  static final long FREE_BYTES_KEPT = 1L << 30;
 
   /** Deleting a large file takes tenths of a second, too long for a worker or an event loop. */
   private static final Executor CLOSER = OwnThread.queue("spill-closer");
@@ -71,7 +70,7 @@ final class SpillFiles implements SpillSpace {
         if (usedBytes.addAndGet(length) <= limitBytes
             && !isClosed
             && !hasFailed
-            && folder.toFile().getUsableSpace() > FREE_BYTES_KEPT + length) {
+            && DiskReserve.QUERY.allows(folder, length)) {
           if (file == null) {
             Path path = Files.createTempFile(folder, "spill", null);
             file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);

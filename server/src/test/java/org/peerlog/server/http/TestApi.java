@@ -135,6 +135,7 @@ final class TestApi implements AutoCloseable {
                     new MachineState(
                         1,
                         1,
+                        0,
                         Instant.MAX,
                         null,
                         4,

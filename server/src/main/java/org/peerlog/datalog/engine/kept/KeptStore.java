@@ -201,6 +201,15 @@ public final class KeptStore {
     }
   }
 
+  /** For a disk that is short of room. Returns false if nothing is kept. */
+  public synchronized boolean giveUpSegment() {
+    if (segments.isEmpty()) {
+      return false;
+    }
+    evict(Eviction.choose(segments, NOBODY, segments.getLast().serial));
+    return true;
+  }
+
   private synchronized int workCount() {
     return undeleted.size() + unread.size() + unerased.size() + unwritten.size();
   }
@@ -325,9 +334,7 @@ public final class KeptStore {
   private synchronized void noteWritten(Segment segment, int length, boolean isWritten) {
     if (!isWritten) {
       evict(segment);
-      if (!segments.isEmpty()) {
-        evict(Eviction.choose(segments, NOBODY, segment.serial));
-      }
+      var _ = giveUpSegment();
     } else if (has(segment)) {
       int rest = segment.tail.size() - length;
       segment.tail = new ByteWriter(rest).putRaw(segment.tail.array(), length, rest);

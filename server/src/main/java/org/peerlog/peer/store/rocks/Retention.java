@@ -9,7 +9,9 @@ import java.util.NavigableMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.store.DiskReserve;
 import org.peerlog.datalog.store.Forgotten;
+import org.peerlog.datalog.store.NoRoomException;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.peer.store.rocks.database.AtomicWrite;
@@ -30,7 +32,8 @@ import org.rocksdb.RocksDBException;
  *
  * <p>Invariant: the oldest version is raised, durably, before any event is dropped, and dropping
  * changes no fact at any version from there on. So a sweep may stop anywhere, and leaves cached
- * scans and hash indexes right.
+ * scans and hash indexes right. One that has no room on the disk stays owed, and each pass tries it
+ * again.
  */
 final class Retention {
   /** A sweep reads every fact, so it waits until this part of the retention time is overdue. */
@@ -39,7 +42,7 @@ final class Retention {
   /** Writes wait while a slice is swept. */
   private static final int SLICE_BYTES = 64 << 10;
 
-  /** In a smaller store, the room that a sweep frees is not worth a rewrite. */
+  /** A smaller store is not worth a rewrite after each sweep, if those come many times a day. */
   private static final long WORTH_MERGING_BYTES = 16 << 20;
 
   private final StoreState state;
@@ -116,7 +119,7 @@ final class Retention {
     }
     long oldest = Math.min(expired, servedVersion);
     if (oldest > progress.oldestVersion() || isSweepOwed) {
-      forgetBefore(Math.max(oldest, progress.oldestVersion()));
+      forgetBefore(Math.max(oldest, progress.oldestVersion()), retention);
     }
   }
 
@@ -129,7 +132,7 @@ final class Retention {
     return saved == null ? marks.lastEntry().getValue() : ByteBuffer.wrap(saved).getLong();
   }
 
-  private void forgetBefore(long oldest) {
+  private void forgetBefore(long oldest, Duration retention) {
     writing.lock();
     try {
       state.retainFrom(oldest, _ -> {});
@@ -148,14 +151,26 @@ final class Retention {
     // time.
     state.servedTimes().forgetBefore(state.lastLoadBy(oldest), schema.version() - 1);
     database.clear(MetadataKeys.SCHEMA.at(0), MetadataKeys.SCHEMA.at(schema.version()));
+    boolean isWorthMerging =
+        retention.toDays() > 0
+            || database.bytesBetween(MetadataKeys.space(1), MetadataKeys.space(Integer.MAX_VALUE))
+                > WORTH_MERGING_BYTES;
+    // Until its merge, a sweep only takes room.
+    if (isWorthMerging && !database.compactions().hasRoomForAll()) {
+      return;
+    }
     for (StoredIndex index : schema.indexes()) {
       for (byte[] from = MetadataKeys.space(index.id()); from != null; ) {
+        try {
+          database.requireRoom(DiskReserve.MERGE, SLICE_BYTES);
+        } catch (NoRoomException _) {
+          return;
+        }
         from = sweep(index, from, oldest);
       }
     }
-    if (database.bytesBetween(MetadataKeys.space(1), MetadataKeys.space(Integer.MAX_VALUE))
-        > WORTH_MERGING_BYTES) {
-      database.compactions().mergeAll();
+    if (isWorthMerging && !database.compactions().mergeAll()) {
+      return;
     }
     // Last, so that a sweep that was interrupted is repeated.
     database.clear(MetadataKeys.MARK.at(0), MetadataKeys.MARK.at(oldest + 1));

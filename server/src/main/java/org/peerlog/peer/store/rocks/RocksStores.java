@@ -9,7 +9,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.peerlog.datalog.store.DiskReserve;
 import org.peerlog.datalog.store.Store;
 import org.peerlog.datalog.store.StoreDamagedException;
 import org.peerlog.datalog.store.StoreFailedException;
@@ -42,17 +44,32 @@ public final class RocksStores implements Stores {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-checker").daemon().factory());
 
+  /** Apart from the upkeep, whose sweeps and merges take long. */
+  private final ScheduledExecutorService diskWatch =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-disk-watch").daemon().factory());
+
   public RocksStores(StoreSettings settings) {
     this(settings, AppendBudget.ofThisHeap());
   }
 
   RocksStores(StoreSettings settings, AppendBudget appends) {
+    this(settings, appends, DiskReserve.MERGE::spareBytes);
+  }
+
+  /**
+   * @param disk gives the bytes that merges may take in a folder
+   */
+  RocksStores(StoreSettings settings, AppendBudget appends, ToLongFunction<Path> disk) {
     NativeLibrary.load();
     this.appends = appends;
     this.settings = settings;
     long memory = settings.memoryBytes();
     this.reads = new ReadResources(settings, open::size);
-    this.tuning = new Tuning(settings.factCache() ? memory / 8 : memory * 3 / 4, memory / 4);
+    this.tuning = new Tuning(settings.factCache() ? memory / 8 : memory * 3 / 4, memory / 4, disk);
+    var _ =
+        diskWatch.scheduleWithFixedDelay(
+            Failures.guarded(tuning.mergeRoom()::review), 1, 1, TimeUnit.SECONDS);
     repeat(1000, tuning.writeBuffers()::flushIdle);
     repeat(1000, () -> atEachStore(store -> store.mergeTail(System.nanoTime())));
     repeat(
@@ -76,6 +93,11 @@ public final class RocksStores implements Stores {
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),
         () -> atEachStore(store -> store.forgetOldVersions(System.nanoTime() / 1_000_000)));
+  }
+
+  /** The free space without which the largest store can't be rewritten. */
+  public long neededFreeBytes() {
+    return tuning.mergeRoom().neededBytes();
   }
 
   /** A partner's checkpoint can hold anything, and must not end the chore for other peers. */
@@ -163,6 +185,7 @@ public final class RocksStores implements Stores {
     checker.shutdownNow();
     checker.close();
     upkeep.close();
+    diskWatch.close();
     reads.close();
     tuning.close();
   }

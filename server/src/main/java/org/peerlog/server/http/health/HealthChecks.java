@@ -155,6 +155,17 @@ final class HealthChecks {
               "the disk of %s is nearly full: %,d of %,d MiB are free"
                   .formatted(node, machine.freeBytes() >> 20, machine.diskBytes() >> 20),
               "Free some space, or enlarge the disk. A copy stops when it is full."));
+    } else if (machine.freeBytes() < machine.neededBytes()) {
+      problems.add(
+          new Problem(
+              "disk_nearly_full",
+              "the disk of %s has no room to rewrite its largest store: %,d MiB are free, of %,d needed"
+                  .formatted(
+                      node,
+                      machine.freeBytes() >> 20,
+                      Math.ceilDiv(machine.neededBytes(), 1 << 20)),
+              "Free some space, or enlarge the disk. Until then expired and forgotten versions stay"
+                  + " on the disk, though no query can read them."));
     }
     if (machine.certificateExpiry().isBefore(now.plus(CERTIFICATE_NOTICE))) {
       problems.add(

@@ -9,12 +9,14 @@ import org.peerlog.datalog.transport.LinkState;
  * How a node's machine stands at one moment.
  *
  * @param freeBytes on the disk of the node's data
+ * @param neededBytes the free space that it takes to rewrite the largest store
  * @param consoleExpiry null if the console has no certificate of its own
  * @param diskFormat the one that the node writes
  */
 public record MachineState(
     long freeBytes,
     long diskBytes,
+    long neededBytes,
     Instant certificateExpiry,
     @Nullable Instant consoleExpiry,
     int diskFormat,

@@ -60,6 +60,8 @@ class HealthChecksTest {
     "5, 40, 31, 15, ''",
     "50, 1000, 31, 15, ''",
     "3, 40, 31, 15, disk_nearly_full",
+    "5, 60, 31, 15, disk_nearly_full",
+    "4, 20, 31, 15, disk_nearly_full",
     "5, 40, 29, 15, certificate_expiring",
     "5, 40, -1, 15, certificate_expiring",
     "5, 40, 31, 13, console_certificate_expiring"
@@ -70,6 +72,7 @@ class HealthChecksTest {
         new MachineState(
             freeGib << 30,
             diskGib << 30,
+            5L << 30,
             NOW.plus(Duration.ofDays(certificateDays)),
             NOW.plus(Duration.ofDays(consoleDays)),
             4,

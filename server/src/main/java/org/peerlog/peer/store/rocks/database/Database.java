@@ -112,12 +112,14 @@ public final class Database implements AutoCloseable {
     }
     try {
       checkFiles();
+      tuning.mergeRoom().measure(folder);
       db = RocksDB.open(options, folder.toString(), wanted, families);
     } catch (RocksDBException | IOException | RuntimeException e) {
       OPEN_FOLDERS.remove(this.folder);
       throw health.stop(e);
     }
-    compactions = new Compactions(this);
+    compactions = new Compactions(this, tuning.mergeRoom());
+    tuning.mergeRoom().add(this);
     try {
       ManifestSeal.renew(folder);
       findLongKeys();
@@ -286,6 +288,14 @@ public final class Database implements AutoCloseable {
           }
           return db;
         });
+  }
+
+  Path folder() {
+    return folder;
+  }
+
+  List<ColumnFamilyHandle> families() {
+    return List.copyOf(families);
   }
 
   /** The column family of short keys, and that of long ones. */
@@ -532,6 +542,7 @@ public final class Database implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    tuning.mergeRoom().remove(this);
     compactions.cancel();
     long stamp = inUse.writeLock();
     try {

@@ -1,11 +1,14 @@
 package org.peerlog.peer.store.rocks.database;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.ToLongFunction;
+import org.peerlog.datalog.store.DiskReserve;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -19,6 +22,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -39,7 +43,12 @@ public final class Tuning implements AutoCloseable {
   private static final int MANIFEST_GROWTH_PERCENT = 500;
 
   /** So many runs, each within twice the size of the next, become one. See {@link Compactions}. */
-  private static final int RUNS_IN_A_TIER = 12;
+  static final int RUNS_IN_A_TIER = 12;
+
+  /** Writes wait for the merges of a column family that has so many runs. */
+  private static final int RUNS_THAT_SLOW = 32;
+
+  private static final int RUNS_THAT_STOP = 48;
 
   /** Up to this much of the block cache keeps index and filter blocks in preference to others. */
   private static final double INDEX_SHARE = 0.5;
@@ -54,8 +63,17 @@ public final class Tuning implements AutoCloseable {
   private final WriteOptions syncedWrites;
   private final WriteOptions unsyncedWrites;
   private final WriteBuffers writeBuffers;
+  private final MergeRoom mergeRoom;
 
   public Tuning(long blockCacheBytes, long writeBufferBytes) {
+    this(blockCacheBytes, writeBufferBytes, DiskReserve.MERGE::spareBytes);
+  }
+
+  /**
+   * @param disk gives the bytes that merges may take in a folder
+   */
+  public Tuning(long blockCacheBytes, long writeBufferBytes, ToLongFunction<Path> disk) {
+    mergeRoom = new MergeRoom(disk);
     // As much again may be on its way to the disk.
     long fillingBytes = writeBufferBytes / 2;
     long largestBuffer = Math.clamp(fillingBytes / 2, MIB, 64 * MIB);
@@ -81,6 +99,9 @@ public final class Tuning implements AutoCloseable {
             .setMaxManifestFileSize(MANIFEST_BYTES)
             .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
             .setKeepLogFileNum(2)
+            // It logs each second for which a merge has no room.
+            .setMaxLogFileSize(MIB)
+            .setSstFileManager(mergeRoom.tables())
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0);
     lenient = own(new DBOptions(database)).setParanoidChecks(false);
@@ -98,8 +119,10 @@ public final class Tuning implements AutoCloseable {
                     .setSizeRatio(100)
                     .setMaxSizeAmplificationPercent(200 * RUNS_IN_A_TIER))
             .setLevel0FileNumCompactionTrigger(RUNS_IN_A_TIER)
-            .setLevel0SlowdownWritesTrigger(32)
-            .setLevel0StopWritesTrigger(48)
+            // Or it would rewrite the whole store each month, which a sweep does when it gains
+            // room.
+            .setPeriodicCompactionSeconds(0)
+            .setTtl(0)
             .setTableFormatConfig(tables(blockCache));
     // A block's last key may go whole into its table's index, which is built in memory. So the
     // blocks are many times the longest fact, and the tables are small.
@@ -158,6 +181,14 @@ public final class Tuning implements AutoCloseable {
     }
   }
 
+  /** Writes must not wait for a merge that may never have room. */
+  static MutableColumnFamilyOptions waitsForMerges(boolean waits) {
+    return MutableColumnFamilyOptions.builder()
+        .setLevel0SlowdownWritesTrigger(waits ? RUNS_THAT_SLOW : 1 << 20)
+        .setLevel0StopWritesTrigger(waits ? RUNS_THAT_STOP : 1 << 20)
+        .build();
+  }
+
   private BlockBasedTableConfig tables(LRUCache blockCache) {
     return new BlockBasedTableConfig()
         .setBlockCache(blockCache)
@@ -174,6 +205,8 @@ public final class Tuning implements AutoCloseable {
     return own(new ColumnFamilyOptions())
         .setWriteBufferSize(2 * largestBuffer)
         .setArenaBlockSize(64 << 10)
+        .setLevel0SlowdownWritesTrigger(RUNS_THAT_SLOW)
+        .setLevel0StopWritesTrigger(RUNS_THAT_STOP)
         .setCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 
@@ -229,8 +262,13 @@ public final class Tuning implements AutoCloseable {
     return writeBuffers;
   }
 
+  public MergeRoom mergeRoom() {
+    return mergeRoom;
+  }
+
   @Override
   public void close() {
     owned.forEach(AbstractNativeReference::close);
+    mergeRoom.close();
   }
 }

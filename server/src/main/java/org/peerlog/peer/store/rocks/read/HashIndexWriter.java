@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.peerlog.datalog.store.DiskReserve;
 import org.peerlog.datalog.store.KeyHashes;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -43,7 +44,6 @@ final class HashIndexWriter {
   private static final int LARGEST_BIN_BYTES = 1024;
 
   /** An index file only saves time, so it must never be what fills the disk. */
-  private static final long SPARE_DISK_BYTES = 256 << 20;
 
   /** Items, each of which is the key's hash, the key and one cell, the last two with a length. */
   private static final class Partition {
@@ -277,7 +277,7 @@ final class HashIndexWriter {
   }
 
   private void checkRoom(long bytes) throws IOException {
-    if (folder.toFile().getUsableSpace() < bytes + SPARE_DISK_BYTES) {
+    if (!DiskReserve.INDEX.allows(folder, bytes)) {
       throw new IOException("the disk has too little free space");
     }
   }
