@@ -1,11 +1,8 @@
 # B3440: a node that is killed while it takes a placement never starts again
 
-- Status: open
+- Status: mended
 - Promises: P38, P1, P47, P93
-- Tests: membership/crash_while_taking_a_placement_stops_the_node.py, membership/unsaved_directory_stops_the_next_start.py
-- Kind: operations
-- Symptom: If a node crashes or loses power just as it hears of a new placement of a peer that it holds or once held, every later start fails with "the directory goes back to a placement of … that its owner has replaced". So it does at the next restart if its disk was then nearly full. All its peers take no writes until an operator steps in.
-- Workaround: Give that node the latest directory with `peerlog member install`, and start it.
+- Tests: NodeFolderTest, membership/crash_while_taking_a_placement_stops_the_node.py, membership/unsaved_directory_stops_the_next_start.py
 
 ## How it showed
 
@@ -18,6 +15,7 @@ It showed in 2 of 2 runs, and once in a random history of moves. The control, wh
 
 The same state needs no race: `offer` goes on if `directory.txt` can't be saved ("in use but not saved"), and never tries again. So a disk that had room for the small `owners.txt` and not for the directory fails the node's next ordinary restart, however much later. Until then `peerlog status` says that all is well. The second case shows this.
 
-## A possible fix
+## Fix
 
-Check the owners first, but save `directory.txt` before `owners.txt`: the constructor already learns from a directory that is ahead of that file. If the directory can't be saved, do not save the owners either, and try both again later (see B3036). A start that finds a directory which is behind `owners.txt` could also hold no copy of that peer, and wait for a later directory, as it does for a forgotten move.
+The directory is saved first, and the owners only after it. A start learns the owners from a directory that is ahead of their file, as it always has after `member install`. What can't be saved is tried again each second (B3036). It costs nothing.
+The files have changed places, so in the first case it is now the control's kill that falls between them. `NodeFolderTest` stops at each. A folder that 0.4.0 has left in this state still needs `member install` with the latest directory.

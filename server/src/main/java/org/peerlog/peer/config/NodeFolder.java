@@ -433,10 +433,12 @@ public final class NodeFolder implements Supplier<Directory> {
     return owners.has(placement) || KnownOwners.hasChecked(root, placement);
   }
 
-  /** The owners first, or a restart could believe another owner of a peer in that directory. */
+  /**
+   * The directory first: a start learns the owners from it, but refuses one that is behind them.
+   */
   private void save(SignedDirectory directory) {
+    TextFiles.replaceEvenALink(root.resolve(DIRECTORY), directory.text());
     owners.save();
-    TextFiles.replace(root.resolve(DIRECTORY), directory.text());
   }
 
   /** A full disk must neither keep a removed member in, nor hold up a peer's move. */

@@ -146,6 +146,29 @@ class NodeFolderTest {
     assertThat(NodeFolder.open(home).get().serial()).isEqualTo(admin.directory().serial());
   }
 
+  @ParameterizedTest
+  @CsvSource({"directory.txt", "owners.txt"})
+  void aNodeStartsThoughItStoppedBeforeOneFileOfAPlacementWasSaved(String file) throws IOException {
+    NodeFolder node = NodeFolder.open(home);
+    var admin = AuthorityFolder.open(folder.resolve("authority"));
+    Placement swapped =
+        new OwnerFolder(folder.resolve("owners/acme"))
+            .place(
+                "acme",
+                new MemberFolder(folder.resolve("nodes/n1")).lastRequest(),
+                new MemberFolder(home).lastRequest(),
+                true);
+    admin.place(swapped, false);
+    Path obstacle = home.resolve(file + "." + ProcessHandle.current().pid() + "/full");
+    Files.createDirectories(obstacle);
+    assertThat(node.offer(admin.directory().text())).isTrue();
+    Files.delete(obstacle);
+
+    var _ = NodeFolder.open(home).offer(admin.directory().text());
+    assertThat(KnownOwners.hasChecked(home, swapped)).isTrue();
+    assertThat(NodeFolder.open(home).get().serial()).isEqualTo(admin.directory().serial());
+  }
+
   private void assertRefused(String... words) {
     assertThatThrownBy(() -> NodeFolder.open(home))
         .isInstanceOf(ConfigException.class)
