@@ -43,8 +43,6 @@ final class HashIndexWriter {
 
   private static final int LARGEST_BIN_BYTES = 1024;
 
-  /** An index file only saves time, so it must never be what fills the disk. */
-
   /** Items, each of which is the key's hash, the key and one cell, the last two with a length. */
   private static final class Partition {
     ByteWriter buffer = new ByteWriter(256);
