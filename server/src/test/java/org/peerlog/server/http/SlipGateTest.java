@@ -153,7 +153,7 @@ class SlipGateTest {
         assertThat(needs(reply)).as("%s: %s", example, messages(reply)).isEqualTo(example.needs);
         assertThat(messages(reply)).as("%s", example).contains(example.words);
         assertThat(acme.facts())
-            .filteredOn(fact -> reply.status() != 200 || !fact.startsWith("former_"))
+            .filteredOn(fact -> reply.status() != 200 || !isKeptByTheNode(fact))
             .containsExactlyElementsOf(
                 reply.status() == 200 ? change.appliedTo(before) : new TreeSet<>(before));
       }
@@ -291,7 +291,7 @@ class SlipGateTest {
   }
 
   @Test
-  void aPeerThatIsErasedRowByRowKeepsNoHistoryButEmptyFilesDo() throws Exception {
+  void aPeerThatIsEmptiedKeepsItsHistoryUntilThatIsRemovedToo() throws Exception {
     String stored = "part,PIN certificate,PIN,AS9100,@500,@-900 revoked,PIN,AS9100,@-20";
     String erased = "-" + stored.replace(" ", " -");
     assertThat(needs(sync(RULES, stored, erased))).isEmpty();
@@ -299,7 +299,10 @@ class SlipGateTest {
 
     assertThat(needs(acme.post("", FactChange.of(stored)))).isEmpty();
     assertThat(needs(acme.post("", FactChange.of(erased)))).isEmpty();
-    assertThat(acme.facts()).isEmpty();
+    assertThat(needs(acme.post("", FactChange.of("part,PIN")))).isEqualTo("allow_withdrawals");
+
+    assertThat(needs(acme.post("", FactChange.of("-" + String.join(" -", acme.facts())))))
+        .isEmpty();
     assertThat(needs(acme.post("", FactChange.of("part,PIN")))).isEmpty();
   }
 
@@ -403,6 +406,10 @@ class SlipGateTest {
     assertThat(json(alone).at("/error/more_problems").asInt()).isEqualTo(2_980);
   }
 
+  private static boolean isKeptByTheNode(String fact) {
+    return fact.startsWith("former_") || fact.startsWith("imported,,,");
+  }
+
   @Test
   void aCsvOfBillsKeepsTheUnitsOfTheLinesThatStay() throws Exception {
     String units = "bom_unit,DOOR,TAPE,Alder,m bom_unit,HINGE,00417,acme,g";
@@ -413,7 +420,9 @@ class SlipGateTest {
                 + " -bom_unit,HINGE,00417,acme,g");
     Set<String> after = change.appliedTo(acme.facts());
     assertThat(json(acme.put("bom", after)).at("/relations/bom_unit/removed").asInt()).isOne();
-    assertThat(acme.facts()).isEqualTo(after);
+    assertThat(acme.facts())
+        .filteredOn(fact -> !isKeptByTheNode(fact))
+        .containsExactlyElementsOf(after);
     assertThat(messages(acme.sync(List.of("bom"), after))).contains("TAPE in DOOR loses its unit");
   }
 

@@ -169,11 +169,28 @@ final class Retention {
         from = sweep(index, from, oldest);
       }
     }
+    sweepSpellings();
     if (isWorthMerging && !database.compactions().mergeAll()) {
       return;
     }
     // Last, so that a sweep that was interrupted is repeated.
     database.clear(MetadataKeys.MARK.at(0), MetadataKeys.MARK.at(oldest + 1));
+  }
+
+  private void sweepSpellings() {
+    Schema newest = state.catalog().newest();
+    state.spellings().keepOnly(newest.indexes(), newest.nextId());
+    for (StoredIndex index : newest.indexes()) {
+      byte[] from = null;
+      do {
+        writing.lock();
+        try {
+          from = state.spellings().sweep(index, from);
+        } finally {
+          writing.unlock();
+        }
+      } while (from != null);
+    }
   }
 
   /** Sweeps one slice, and returns where the next starts. */
