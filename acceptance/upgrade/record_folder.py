@@ -4,9 +4,10 @@
 import argparse
 import zipfile
 
-from small_cluster import run, small_cluster
+from small_cluster import RULES, run, small_cluster
 
 LEFT_OUT = {"node.key", "node.log", "LOG", "smelt", "forge", "scratch"}
+LOTS = ".decl shipment(part: text, lot: text, customer: text, day: date)."
 
 
 def main():
@@ -17,6 +18,8 @@ def main():
     options = parser.parse_args()
     with small_cluster(options.launcher, options.base_port) as cluster:
         node = cluster.folder / "nodes/n0"
+        cluster.call("acme", "PUT /rules", RULES + LOTS)
+        cluster.call("acme", "POST /facts", {"add": {"shipment": [["DOOR", "Guß 1", "Air", "2027-01-04"]]}})
         cluster.call("forge", "POST /query", {"query": "?- heavy@acme(I)."}, "replica")
         cluster.call("acme", "POST /tokens", {"name": "dana", "role": "auditor"})
         run(options.launcher, "backup", "--cluster", cluster.folder, "--at", "acme", node / "backup.zip")

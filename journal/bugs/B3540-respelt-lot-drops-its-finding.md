@@ -1,11 +1,8 @@
 # B3540: a lot or value that is written in another way drops its finding, with no `--allow-withdrawals`
 
-- Status: open
+- Status: mended
 - Promises: P253, P244, P246
 - Tests: forms/respelt_lot_drops_its_finding.py
-- Kind: false-pass
-- Symptom: A night's file has a notice's lot, or a restricted value, with two spaces, a no-break space or full-width letters. It is taken with no word, and the recall or screen that failed now passes.
-- Workaround: None. 0.4.0 refuses the write.
 
 ## How it showed
 
@@ -22,3 +19,7 @@ From reading the code, `NoticeLotCheck.meet`, `TopicCheck` and `CoveredDeclarati
 ## A possible fix
 
 Use the forms' own key in the checks. If the forms come to use `Folding`, the checks must still use `upper(trim(…))` for as long as an asker on 0.4.0, or a peer with its rules, compares by that.
+
+## How it was mended
+
+The forms now compare by `Folding` too. A node on 0.4.0 still does not, so `DroppedRowCheck` takes a row for the same one only if its `upper(trim(…))` is, and any other respelling needs `--allow-withdrawals`, as in 0.4.0. See [the design](../what-a-recall-reads.md).

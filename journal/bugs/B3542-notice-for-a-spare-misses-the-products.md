@@ -1,11 +1,8 @@
 # B3542: a notice for a member's part that was once shipped as a spare misses the products that hold it
 
-- Status: open
+- Status: mended
 - Promises: P245
 - Tests: forms/notice_for_a_spare_misses_the_products.py
-- Kind: false-pass
-- Symptom: A buyer's notice under its own name, for a member's part that it has also shipped as a spare, is taken. The products that hold the lot pass their recall.
-- Workaround: Name the member as the notice's `maker`.
 
 ## How it showed
 
@@ -21,3 +18,7 @@ An independent test of the fixes found it at 3115d42b, in 2 of 2 runs. 0.4.0 has
 ## A possible fix
 
 If a bill or an input has the part from a member, ask for the notice under that member's name too.
+
+## How it was mended
+
+A buyer's record now gives a notice under its own name as one for the member from which it has that part, unless it makes that number itself (`form__counts_as`). See [the design](../what-a-recall-reads.md).

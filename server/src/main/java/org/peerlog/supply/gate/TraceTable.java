@@ -68,10 +68,12 @@ enum TraceTable {
     return name instanceof Text text ? Folding.keyOf(text) : name;
   }
 
-  /** The row as the forms compare it. */
+  /** Two rows that are alike here are so to the forms of every release, 0.4.0 included. */
   Value[] fold(Value[] row) {
     Value[] keys = Arrays.copyOf(row, row.length);
-    folded.stream().filter(i -> i < row.length).forEach(i -> keys[i] = keyOf(row[i]));
+    folded.stream()
+        .filter(i -> i < row.length && row[i] instanceof Text)
+        .forEach(i -> keys[i] = TraceRules.keyOf(row[i]));
     return keys;
   }
 }

@@ -106,6 +106,18 @@ class StoredFormatsTest {
     }
   }
 
+  /** Such a store is trusted as it is, so its entries must go on meaning what they meant. */
+  @Test
+  void theSpellingsOfFormatFiveLeadToTheirLots() throws IOException {
+    try (Store store = stores.open(unpack(5))) {
+      var byLot = indexes(latest(store), "shipment").getFirst().folding(1);
+      assertThat(
+              Fixtures.rowsOf(
+                  latest(store).readFolded(byLot, Value.of("DOOR"), Value.of("GUSS 1")), byLot))
+          .hasToString("[[DOOR, Guß 1, Air, 2027-01-04]]");
+    }
+  }
+
   @Test
   void aConversionThatWasCutShortBeforeItsLastStepIsFinished() throws IOException {
     Path copy = unpack(1);
