@@ -19,6 +19,7 @@ import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
+import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.supply.rules.Lots;
 import org.peerlog.supply.rules.TraceRules;
 
@@ -76,9 +77,11 @@ final class BillHistory implements GateCheck {
       return;
     }
     if (next != null && changesLots) {
-      markNewLots(write, write.staged.added(SHIPMENT), 0, 1, next);
-      markNewLots(write, write.staged.added(LOT_INPUT), 0, 1, next);
-      markNewLots(write, write.staged.added(LOT_INPUT), 2, 4, next);
+      RowSorter lots = write.staged.newSorter();
+      listLots(write, write.staged.added(SHIPMENT), 0, 1, lots);
+      listLots(write, write.staged.added(LOT_INPUT), 0, 1, lots);
+      listLots(write, write.staged.added(LOT_INPUT), 2, 4, lots);
+      markNewLots(write, lots.sorted(), next);
     }
     long number = next == null ? 1 : Long.parseLong(next.toString().substring(CHANGE.length()));
     if (losesLines && keepLostLines(write, change(number))) {
@@ -95,28 +98,35 @@ final class BillHistory implements GateCheck {
   /**
    * A part that no change has touched yet needs no marks, since each will be later than its lots.
    */
-  private static void markNewLots(
-      Proposal write, RowCursor added, int partColumn, int lotColumn, Value next) {
+  private static void listLots(
+      Proposal write, RowCursor added, int partColumn, int lotColumn, RowSorter lots) {
     Value lastPart = null;
-    Value lastLot = null;
     boolean hasChanged = false;
     while (added.next()) {
-      Value part = added.row()[partColumn];
-      if (!part.equals(lastPart)) {
-        lastPart = part;
-        lastLot = null;
-        hasChanged = first(write, part, CHANGED) != null;
+      Value[] row = added.row();
+      if (partColumn != 0 && write.request.isAnotherMember(row[3])) {
+        continue;
       }
-      if (hasChanged && added.row()[lotColumn] instanceof Text lot && !lot.equals(lastLot)) {
-        lastLot = lot;
-        boolean isOwn = partColumn == 0 || !write.request.isAnotherMember(added.row()[3]);
-        if (isOwn && !lot.equals(ANY) && !wasRecorded(write, part, lot)) {
-          Value name = Value.of(" lot " + Folding.keyOf(lot));
-          if (first(write, part, name) instanceof Value ofAWithdrawnLot) {
-            write.history.remove(KEPT, part, name, ofAWithdrawnLot);
-          }
-          write.history.add(KEPT, part, name, next);
+      if (!row[partColumn].equals(lastPart)) {
+        lastPart = row[partColumn];
+        hasChanged = first(write, lastPart, CHANGED) != null;
+      }
+      if (hasChanged && row[lotColumn] instanceof Text lot && !lot.equals(ANY)) {
+        lots.add(new Value[] {row[partColumn], Folding.keyOf(lot)}, null);
+      }
+    }
+  }
+
+  /** Sorted, each is looked up once, and near the last. */
+  private static void markNewLots(Proposal write, RowCursor lots, Value next) {
+    while (lots.next()) {
+      Value part = lots.row()[0];
+      if (!lots.isRepeat() && !wasRecorded(write, part, lots.row()[1])) {
+        Value name = Value.of(" lot " + lots.row()[1]);
+        if (first(write, part, name) instanceof Value ofAWithdrawnLot) {
+          write.history.remove(KEPT, part, name, ofAWithdrawnLot);
         }
+        write.history.add(KEPT, part, name, next);
       }
     }
   }
