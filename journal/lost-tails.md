@@ -7,12 +7,13 @@ With no manifest, a file that is cut between two lines has the bytes of a true r
 ## The decision
 
 The reader tells the node how each file ends: its first and last rows, its number of rows, and whether a count vouches for it. The node keeps those as a statement in `imported`, so they are replicated, and need no new rules.
-A file is refused if it begins as the last did, is shorter, has lost the line with which that ended, ends in an old line, and gives that assembly no new one. In an indented bill, the lines that the last is inside count too.
+A file is refused if it begins as the last did, is shorter, has lost the line with which that ended, and has no new line. In an indented bill, the lines that the last is inside count too.
 
 | option | outcome |
 |---|---|
-| Refuse only an exact start of the last file, by digests of its prefixes | Real nights have other changes too, so it would miss most real cuts. Not built |
+| Refuse only an exact start of the last file, by digests of its prefixes | One changed quantity would hide a cut. Not built |
 | Refuse whenever the last line is lost | Built first. It refused whole files in our own tests: some were quite other bills, and some had lines that their mapping left out. So the file must also begin alike, and be shorter |
+| Take a new line as a sign of a revision only at the end, or in that assembly | Built second. It refused the second night of our own guide, which replaces a pin and drops a spare |
 | Find the last row at the node, by its line's number | Summed lines keep their first number, and it takes a pass over the upload |
 | Keep the ends beside the store | A new primary would not have them |
 
@@ -35,4 +36,4 @@ The 26 are the price of [refusing rows that nothing reads](unread-rows.md). Rele
 
 ## What is left
 
-A cut that takes only new lines, or that comes on a night when the first line changes, still needs a manifest.
+A cut on a night when the file also has a new line, or begins with another, still needs a manifest.

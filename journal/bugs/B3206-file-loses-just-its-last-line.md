@@ -13,4 +13,4 @@ An independent reading of what the journal, documents and tests admitted found i
 
 ## How it was mended
 
-The node keeps the last line of each file of bills, and `LostTailCheck` needs `--allow-removals` for a file that has lost it, with nothing in its place. See [the design](../lost-tails.md).
+The node keeps the last line of each file of bills, and `LostTailCheck` needs `--allow-removals` for a file that has lost it, and has no new line. See [the design](../lost-tails.md).

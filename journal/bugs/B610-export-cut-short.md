@@ -39,4 +39,4 @@ The manifest is optional, so the default feed was not mended: see B3206. `RowCou
 
 ## How it was mended
 
-With no manifest, a cut is now known by the lost last line of the night before. See [the design](../lost-tails.md). A cut that takes only new lines still needs the exporter's count, since the node has never seen them.
+With no manifest, a cut is now known by the lost last line of the night before. See [the design](../lost-tails.md). A cut in a file that also has new lines still needs the exporter's count, since a revision has the same bytes.

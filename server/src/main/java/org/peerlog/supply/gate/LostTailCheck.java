@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
+import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.Section;
 import org.peerlog.peer.store.load.StagedRow;
 import org.peerlog.supply.bills.Provenance;
@@ -24,8 +25,8 @@ import org.peerlog.supply.feed.SectionOptions;
 
 /**
  * Unless removals are allowed, refuses a file of bills that begins as the last did, but is shorter,
- * and has nothing in the place of the line with which that ended. A true deletion is seldom at the
- * very end, and a cut always is. The node keeps each {@link FileEnd} with the {@link Provenance}.
+ * lacks the line with which that ended, and has no new one. A true deletion is seldom at the very
+ * end, and a cut always is. The node keeps each {@link FileEnd} with the {@link Provenance}.
  */
 final class LostTailCheck implements GateCheck {
   private static final int KEY = 3;
@@ -115,12 +116,12 @@ final class LostTailCheck implements GateCheck {
           && (file.end.start().isEmpty() || file.end.start().equals(words[1]))
           && heirs.stream().noneMatch(each -> line.equals(each.lastLine()))
           && isLost(write, line, file.isSummed)
-          && !(file.lastLine() instanceof List<String> last && find(write.before, last) == null)) {
+          && !hasANewLine(write, file)) {
         notes.needs("allow_removals");
         notes.problem(
             file.origin,
-            ("it lacks the line with which the last file ended, of %s in %s, and has nothing in its"
-                    + " place; it may have been cut short. A manifest or a closing line would vouch"
+            ("it lacks the line with which the last file ended, of %s in %s, and has no new"
+                    + " one; it may have been cut short. A manifest or a closing line would vouch"
                     + " for it (docs/loading.md)")
                 .formatted(write.quote(line.get(1)), write.quote(line.get(0))));
         return true;
@@ -129,7 +130,7 @@ final class LostTailCheck implements GateCheck {
     return false;
   }
 
-  /** Not if its assembly gains another line, or has left the lists too. */
+  /** Not if its assembly has left the lists too. */
   private static boolean isLost(Proposal write, List<String> line, boolean isSummed) {
     Value assembly = Value.of(line.getFirst());
     StagedRow was = find(write.before, line);
@@ -142,15 +143,20 @@ final class LostTailCheck implements GateCheck {
         (write.before.has(PART, assembly) || write.before.has(PRODUCT, assembly))
             && !write.after.has(PART, assembly)
             && !write.after.isInUse(assembly);
-    return !isRetired
-        && write.after.find(
-                BOM,
-                0,
-                assembly,
-                each ->
-                    each.origin() != null
-                        && find(write.before, FileEnd.fieldsOf(each.row())) == null)
-            == null;
+    return !isRetired;
+  }
+
+  private static boolean hasANewLine(Proposal write, Upload file) {
+    List<Section> sections = write.request.sections();
+    String source = sections.get(file.origin.section()).source();
+    for (RowCursor added = write.staged.added(BOM); added.next(); ) {
+      if (added.origin() instanceof Origin origin
+          && sections.get(origin.section()).source().equals(source)
+          && find(write.before, FileEnd.fieldsOf(added.row())) == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static @Nullable StagedRow find(PeerState peer, List<String> line) {

@@ -71,6 +71,7 @@ class CutFilesTest {
         START + LATCH + "DOOR,BOLT,rivet-co,1\n",
         "DOOR,BOLT,rivet-co,1\n" + START + LATCH,
         PIN + START + LATCH,
+        "HINGE,00417,acme,4\nHINGE,BOLT,rivet-co,1\nDOOR,HINGE,acme,2\n",
         START + LATCH + "DOOR,PIN,rivet-co,12\n",
         START + LATCH + "DOOR,PIN,rivet-co,60"
       })
