@@ -26,7 +26,9 @@ def case():
             except Refused as refusal:
                 wrong.append(refusal.error["message"])
                 if "give each a row of its own" in refusal.error["message"]:
-                    cluster.write("acme", {"restricted": [["company", piece, "sanctions"] for piece in name.split(", ")]})
+                    cluster.write(
+                        "acme", {"restricted": [["company", piece, "sanctions"] for piece in name.split(", ")]}
+                    )
         verdict = form(cluster, "acme", "screen", topic="company")[1]
         assert verdict["status"] == "complete", verdict
         if not verdict["findings"]:

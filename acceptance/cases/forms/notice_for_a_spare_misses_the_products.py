@@ -31,7 +31,11 @@ def case():
             return []
         verdict = form(cluster, "acme", "recalls", part="DOOR", lot="SN-1")[1]
         assert verdict["status"] == "complete", verdict
-        return [] if verdict["findings"] else ["the notice for lot L-1 of BOLT was taken, and SN-1, which holds it, passes"]
+        return (
+            []
+            if verdict["findings"]
+            else ["the notice for lot L-1 of BOLT was taken, and SN-1, which holds it, passes"]
+        )
 
 
 run(case)
