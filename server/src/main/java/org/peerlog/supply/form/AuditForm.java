@@ -14,7 +14,6 @@ record AuditForm(SavedQuery saved) implements Form {
 
   @Override
   public Summary summary(Text origin, Date today, MemoryAccount memory) {
-    return new Audit(
-        new Judgement(EvidenceQuery.of(saved), origin, today, saved.isMember(), memory), memory);
+    return new Audit(Judgement.of(saved, EvidenceQuery.of(saved), origin, today, memory), memory);
   }
 }

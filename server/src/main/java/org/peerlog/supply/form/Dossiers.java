@@ -207,7 +207,7 @@ final class Dossiers extends PartRows {
           EvidenceQuery.LATER_WAIVER,
           EvidenceQuery.LATER_ACCEPTED ->
           outlook.add(kind, row, () -> partIn(row));
-      case EvidenceQuery.WAIVER -> waivers.add(row.columns(1, Waivers.COLUMNS));
+      case EvidenceQuery.WAIVER -> waivers.addFromQuery(row.columns(1, Waivers.COLUMNS));
       case EvidenceQuery.WAIVER_COUNT -> waivers.setCount(row.columns(3, 2));
       case EvidenceQuery.ROOT -> {
         int part = partIn(row);

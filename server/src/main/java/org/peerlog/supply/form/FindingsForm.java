@@ -18,8 +18,7 @@ record FindingsForm(SavedQuery saved) implements Form {
   @Override
   public Summary summary(Text origin, Date today, MemoryAccount memory) {
     return new Portfolio(
-        new Judgement(evidence(saved::constantOf), origin, today, saved.isMember(), memory),
-        memory);
+        Judgement.of(saved, evidence(saved::constantOf), origin, today, memory), memory);
   }
 
   private EvidenceQuery evidence(UnaryOperator<String> term) {

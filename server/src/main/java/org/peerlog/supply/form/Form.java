@@ -76,8 +76,18 @@ public interface Form {
     return saved().isMember();
   }
 
-  default Form among(Membership members) {
-    return FormKinds.of(saved().among(members));
+  /** Whether waivers count in its answer. */
+  default boolean isJudged() {
+    return saved().has("judge") && !(this instanceof PlainForm);
+  }
+
+  /**
+   * This form for one answer.
+   *
+   * @param waivers null if its query is to fetch them
+   */
+  default Form with(Membership members, @Nullable StoredWaivers waivers) {
+    return FormKinds.of(saved().with(members, waivers));
   }
 
   /** What the engine is asked at a peer with the standard rules. */
@@ -87,13 +97,13 @@ public interface Form {
 
   /** What the engine is asked at a peer with these rules. */
   default String queryFor(Program program) {
-    String text = text(Waivers.columnsIn(program), saved()::constantOf);
+    String text = text(saved().waiverColumnsIn(program), saved()::constantOf);
     return withFreeNames(text, taken -> program.relation(taken) != null);
   }
 
   /** As {@link #queryFor}, but the same for every subject, and before {@link #withFreeNames}. */
   default String shapeFor(Program program) {
-    int columns = Waivers.columnsIn(program);
+    int columns = saved().waiverColumnsIn(program);
     return saved().shape(columns, term -> text(columns, term));
   }
 

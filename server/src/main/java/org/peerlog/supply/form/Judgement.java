@@ -87,6 +87,16 @@ final class Judgement {
             : null;
   }
 
+  /** For a form's own query, among its members and with its waivers. */
+  static Judgement of(
+      SavedQuery saved, EvidenceQuery query, Text origin, Date today, MemoryAccount memory) {
+    var judgement = new Judgement(query, origin, today, saved.isMember(), memory);
+    if (saved.storedWaivers() instanceof StoredWaivers stored) {
+      judgement.dossiers.waivers.readFrom(stored, today, memory);
+    }
+    return judgement;
+  }
+
   void add(Row row) {
     dossiers.add(row);
   }

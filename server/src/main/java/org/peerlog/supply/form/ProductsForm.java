@@ -15,6 +15,6 @@ record ProductsForm(SavedQuery saved) implements Form {
   @Override
   public Summary summary(Text origin, Date today, MemoryAccount memory) {
     return new ProductResults(
-        new Judgement(EvidenceQuery.of(saved), origin, today, saved.isMember(), memory), memory);
+        Judgement.of(saved, EvidenceQuery.of(saved), origin, today, memory), memory);
   }
 }

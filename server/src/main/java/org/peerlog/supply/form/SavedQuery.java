@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Numeric;
@@ -34,6 +35,7 @@ public final class SavedQuery {
   private final JsonNode fields;
   private final Map<String, Value> values;
   private final Membership isMember;
+  private final @Nullable StoredWaivers storedWaivers;
 
   /** The name of its first text parameter, if it has one. */
   private final @Nullable String subject;
@@ -45,6 +47,7 @@ public final class SavedQuery {
     this.name = name;
     this.values = values;
     isMember = new Membership(members);
+    storedWaivers = null;
     shapes = new ConcurrentHashMap<>();
     String id = SUFFIX.matcher(name).replaceFirst("");
     fields =
@@ -71,7 +74,12 @@ public final class SavedQuery {
         parameters.stream().filter(each -> value(each) instanceof Text).findFirst().orElse(null);
   }
 
-  private SavedQuery(SavedQuery like, Map<String, Value> values, Membership isMember) {
+  private SavedQuery(
+      SavedQuery like,
+      Map<String, Value> values,
+      Membership isMember,
+      @Nullable StoredWaivers storedWaivers) {
+    this.storedWaivers = storedWaivers;
     this.values = values;
     this.isMember = isMember;
     name = like.name;
@@ -93,11 +101,20 @@ public final class SavedQuery {
         return null;
       }
     }
-    return new SavedQuery(this, others, isMember);
+    return new SavedQuery(this, others, isMember, null);
   }
 
-  SavedQuery among(Membership members) {
-    return new SavedQuery(this, values, members);
+  SavedQuery with(Membership members, @Nullable StoredWaivers waivers) {
+    return new SavedQuery(this, values, members, waivers);
+  }
+
+  @Nullable StoredWaivers storedWaivers() {
+    return storedWaivers;
+  }
+
+  /** How many columns the waivers have that the query must fetch, or 0 for none. */
+  int waiverColumnsIn(Program program) {
+    return storedWaivers == null || !storedWaivers.isUsed() ? Waivers.columnsIn(program) : 0;
   }
 
   String name() {

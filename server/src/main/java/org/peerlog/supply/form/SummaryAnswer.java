@@ -22,6 +22,7 @@ import org.peerlog.datalog.engine.api.Wait;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryLimitException;
+import org.peerlog.datalog.store.UnreadableException;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.RowBlock;
@@ -56,6 +57,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private final BooleanSupplier isLate;
   private volatile Queries.@Nullable Client client;
   private Set<String> alsoNamed = Set.of();
+  private @Nullable StoredWaivers storedWaivers;
   private Summary summary;
   private long takenBytes;
   private long parts;
@@ -213,9 +215,13 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
   }
 
-  /** The verdict will name these members too, with version 0 if nothing of theirs was read. */
-  public SummaryAnswer naming(Set<String> members) {
-    alsoNamed = members;
+  /**
+   * Says that the summary is this form's. The verdict then names the newcomers of its {@link
+   * Membership} too, with version 0 if nothing of theirs was read.
+   */
+  public SummaryAnswer of(Form form) {
+    alsoNamed = form.membership().newcomersMet();
+    storedWaivers = form.saved().storedWaivers();
     return this;
   }
 
@@ -233,6 +239,9 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     long delivered = 0;
     var counts = new Counts();
     try {
+      if (storedWaivers != null && storedWaivers.isUsed()) {
+        storedWaivers.open(verdict.versions().get(origin));
+      }
       if (verdict.isComplete() && takenBytes > SMALL_BYTES) {
         confirmed(); // So that the rows can leave while more are made.
       }
@@ -254,6 +263,8 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
       }
     } catch (MemoryLimitException e) {
       drop(e);
+    } catch (UnreadableException e) {
+      missing.add(new Missing(origin, Missing.Reason.UNREACHABLE, String.valueOf(e.getMessage())));
     } catch (CancellationException _) {
       missing.add(
           new Missing(origin, Missing.Reason.DEADLINE, "not every row was sent by the deadline"));

@@ -6,6 +6,8 @@ import static org.peerlog.supply.form.Evidence.BLANK;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.RowSet;
@@ -21,7 +23,7 @@ import org.peerlog.datalog.value.Value;
 /**
  * The origin's waivers that have not run out.
  *
- * <p>Invariant: none counts unless they are exactly as many as the origin says.
+ * <p>Invariant: none that a query gave counts unless they are exactly as many as the origin says.
  */
 final class Waivers {
   static final int COLUMNS = 7;
@@ -38,6 +40,11 @@ final class Waivers {
   private long size;
   private long count = -1;
   private int columns = COLUMNS;
+
+  private LongConsumer onCount = _ -> {};
+
+  /** Null unless they are read part by part. */
+  private @Nullable Consumer<Value> reader;
 
   /**
    * @param reason in a person's words
@@ -81,8 +88,15 @@ final class Waivers {
         : 0;
   }
 
+  /** A query that has no rule for them can have such a row only from a member that lies. */
+  void addFromQuery(Row waiver) {
+    if (reader == null) {
+      add(waiver);
+    }
+  }
+
   /** Takes a part, a maker and a product, and then the reasons, the words, who and until when. */
-  void add(Row waiver) {
+  private void add(Row waiver) {
     byScope.add(RowSet.numberOf(scopes.add(0, waiver.columns(0, 3))), waiver.columns(3, 4));
     if (!waiver.columns(2, 1).equals(Row.of(BLANK))) {
       productsByPart.add(
@@ -95,17 +109,40 @@ final class Waivers {
   void setCount(Row row) {
     Value[] both = row.values(2);
     long claimed = both[0] instanceof Int number ? number.value() : 0;
+    onCount.accept(claimed);
     count = count < 0 ? claimed : Math.min(count, claimed);
     columns = both[1].equals(Value.of(UNSCOPED_COLUMNS)) ? UNSCOPED_COLUMNS : COLUMNS;
   }
 
+  /** In place of rows and a count from the query, if they are used. */
+  void readFrom(StoredWaivers stored, Date today, MemoryAccount memory) {
+    onCount = stored::noteCount;
+    if (!stored.isUsed()) {
+      return;
+    }
+    var read = new RowSet(memory);
+    columns = stored.columns();
+    reader =
+        part -> {
+          if (RowSet.isNew(read.add(0, Row.of(part)))) {
+            stored.forEachOf(part, today, this::add);
+          }
+        };
+  }
+
+  private void read(Value part) {
+    if (reader != null) {
+      reader.accept(part);
+    }
+  }
+
   /** An origin whose rules have no waivers sends no count either. */
   boolean areKnown(boolean hasOriginAnswered) {
-    return size == count || (size == 0 && count < 0 && hasOriginAnswered);
+    return reader != null || size == count || (size == 0 && count < 0 && hasOriginAnswered);
   }
 
   boolean anyCounts() {
-    return size > 0 && size == count;
+    return reader != null || (size > 0 && size == count);
   }
 
   /**
@@ -117,6 +154,7 @@ final class Waivers {
     if (!anyCounts()) {
       return Stream.empty();
     }
+    read(part);
     return Stream.of(maker, nonMember)
         .filter(Objects::nonNull)
         .flatMap(name -> Stream.of(BLANK, product).distinct().flatMap(in -> of(part, name, in)));
@@ -124,6 +162,7 @@ final class Waivers {
 
   /** The products that are named by waivers of this number, whoever makes it. */
   List<Value> productsFor(Value part) {
+    read(part);
     int group = partNames.size() == 0 ? -1 : partNames.find(0, Row.of(part));
     return group < 0
         ? List.of()

@@ -15,7 +15,7 @@ record WhereUsedForm(SavedQuery saved) implements Form {
   @Override
   public Summary summary(Text origin, Date today, MemoryAccount memory) {
     return new WhereUsed(
-        new Judgement(EvidenceQuery.of(saved), origin, today, saved.isMember(), memory),
+        Judgement.of(saved, EvidenceQuery.of(saved), origin, today, memory),
         saved.value(saved.at("/recall/part").asText()),
         saved.value(saved.at("/recall/maker").asText()),
         memory);

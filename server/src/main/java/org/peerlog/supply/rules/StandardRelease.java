@@ -18,11 +18,33 @@ public final class StandardRelease {
   /** The relation that says what the rounded quantities in {@code bom} were divided by. */
   public static final String DIVISORS = "bom_divisor";
 
+  private static final String WAIVER_COLUMNS =
+      "[part: text, maker: text, reason: text, by: text, until: date";
+
   private StandardRelease() {}
 
   /** A member may have a relation of that name for something else. */
   public static boolean storesUnits(Program program) {
     return declares(program, UNITS, "[assembly: text, part: text, supplier: text, unit: text]");
+  }
+
+  /** Whether {@code waived} has the rows of the standard table {@code waiver}, and no others. */
+  public static boolean showsJustStoredWaivers(Program program) {
+    return program.attachment(PlainWaivers.class, PlainWaivers::new).isSo;
+  }
+
+  private record PlainWaivers(boolean isSo) {
+    PlainWaivers(Program program) {
+      this(
+          program.relation("waiver") instanceof Relation stored
+              && stored.rules().isEmpty()
+              && stored.declaration() instanceof Declaration declared
+              && declared.columns().toString().startsWith(WAIVER_COLUMNS)
+              && program.relation("waived") instanceof Relation shown
+              && shown.declaration() == null
+              && shown.rules().size() == 1
+              && DatedRules.isStandard(shown.rules().getFirst()));
+    }
   }
 
   /** Releases before 0.4.0 lack this table, and the others that only the node writes. */

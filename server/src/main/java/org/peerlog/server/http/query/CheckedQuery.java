@@ -97,9 +97,7 @@ sealed interface CheckedQuery {
       Duration lastRowBy = request.deadline().plus(AnswerStream.GRACE.dividedBy(2));
       BooleanSupplier isLate = () -> call.exchange().sinceArrival().compareTo(lastRowBy) > 0;
       var answer = new SummaryAnswer(admitted, summary, newSummary, call.peer().name(), isLate);
-      return request.form() instanceof Form form
-          ? answer.naming(form.membership().newcomersMet())
-          : answer;
+      return request.form() instanceof Form form ? answer.of(form) : answer;
     }
 
     /** Null unless it is a form whose rows are worked out from its query's. */

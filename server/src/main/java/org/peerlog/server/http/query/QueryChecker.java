@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.server.http.format.QueryRequest;
 import org.peerlog.supply.form.Form;
 import org.peerlog.supply.form.Membership;
+import org.peerlog.supply.form.StoredWaivers;
 
 /** Reads a request's query, waiting a moment if need be for the version that it names. */
 public final class QueryChecker {
@@ -56,6 +58,9 @@ public final class QueryChecker {
 
   /** By name, so there are at most four for each saved query. */
   private final Map<String, Form> lastForms = new ConcurrentHashMap<>();
+
+  /** By the number of a peer that is asked here. */
+  private final Map<Integer, AtomicBoolean> hasManyWaivers = new ConcurrentHashMap<>();
 
   /**
    * @param checked null if the version can't be read yet
@@ -140,8 +145,7 @@ public final class QueryChecker {
             });
   }
 
-  private Attempt attempt(
-      Call call, QueryRequest request, Function<Program, @Nullable Query> kept) {
+  private Attempt attempt(Call call, QueryRequest request, boolean isOnlyRun, boolean mayShare) {
     String origin = call.peer().name().toString();
     Long version = request.asOf().get(origin);
     // An old program is parsed in one turn, and charged below. If many were parsed by turns, they
@@ -156,7 +160,14 @@ public final class QueryChecker {
     return new Attempt(
         request,
         switch (reading) {
-          case Reading.Ready(Snapshot snapshot) -> sound(call, request, snapshot, kept);
+          case Reading.Ready(Snapshot snapshot) -> {
+            QueryRequest own = forOneAnswer(call, request, snapshot, isOnlyRun);
+            yield sound(
+                call,
+                own,
+                snapshot,
+                program -> mayShare ? kept(call, own, program, /* mayMake= */ true) : null);
+          }
           case Reading.VersionGone(String detail) ->
               new CheckedQuery.Unread(
                   request,
@@ -176,11 +187,7 @@ public final class QueryChecker {
   }
 
   private CheckedQuery sound(
-      Call call, QueryRequest asked, Snapshot snapshot, Function<Program, @Nullable Query> kept) {
-    QueryRequest request =
-        asked.form() instanceof Form form
-            ? asked.with(form.among(membership(call, asked, form.membership(), snapshot)))
-            : asked;
+      Call call, QueryRequest request, Snapshot snapshot, Function<Program, @Nullable Query> kept) {
     // A past version's rules can't be upgraded, and its records must stay verifiable.
     if (request.form() instanceof Form form
         && !form.fits(snapshot.program())
@@ -206,6 +213,25 @@ public final class QueryChecker {
         snapshot.program(),
         snapshot.currentProgram(),
         planned != null);
+  }
+
+  /**
+   * @param isOnlyRun if not, the query must fetch the waivers, since a proof rests on its rows
+   */
+  private QueryRequest forOneAnswer(
+      Call call, QueryRequest request, Snapshot origin, boolean isOnlyRun) {
+    if (!(request.form() instanceof Form form)) {
+      return request;
+    }
+    StoredWaivers waivers =
+        isOnlyRun && form.isJudged()
+            ? StoredWaivers.of(
+                call.peer().name(),
+                origin,
+                hasManyWaivers.computeIfAbsent(call.peer().id(), _ -> new AtomicBoolean()),
+                version -> call.copy().open(new Pin.Served(version)))
+            : null;
+    return request.with(form.with(membership(call, request, form.membership(), origin), waivers));
   }
 
   /** See {@link Membership}. */
@@ -249,17 +275,15 @@ public final class QueryChecker {
     // An old version's program may have to be parsed again.
     boolean isLatest = !request.asOf().containsKey(call.peer().name().toString());
     boolean mayShare = isOnlyRun && isLatest;
-    Function<Program, @Nullable Query> shared =
-        program -> mayShare ? kept(call, request, program, /* mayMake= */ true) : null;
     if (mayShare && request.form() != null) {
       if (call.copy().open(new Pin.Latest()) instanceof Reading.Ready(Snapshot latest)
-          && kept(call, request, latest.program(), /* mayMake= */ false) instanceof Query query) {
-        return Future.succeededFuture(
-            new Attempt(request, sound(call, request, latest, _ -> query)));
+          && forOneAnswer(call, request, latest, isOnlyRun) instanceof QueryRequest own
+          && kept(call, own, latest.program(), /* mayMake= */ false) instanceof Query query) {
+        return Future.succeededFuture(new Attempt(request, sound(call, own, latest, _ -> query)));
       }
     } else if (isLatest && CheckedQuery.isShort(request)) {
       exchange.memory().reserve(SHORT_EXPANSION * request.query().length());
-      return Future.succeededFuture(attempt(call, request, shared));
+      return Future.succeededFuture(attempt(call, request, isOnlyRun, mayShare));
     }
     return exchange.compute(
         request.deadline(),
@@ -267,7 +291,7 @@ public final class QueryChecker {
           long copies = COPIES_WHILE_PARSING * request.query().length();
           exchange.memory().reserve(copies);
           try {
-            return attempt(call, request, shared);
+            return attempt(call, request, isOnlyRun, mayShare);
           } catch (DeadlineException e) {
             return new Attempt(request, late(request, List.of(), e));
           } finally {
