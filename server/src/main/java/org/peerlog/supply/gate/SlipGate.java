@@ -27,6 +27,8 @@ public final class SlipGate {
       List.of(
           new TitleCheck(),
           new ShortBillCheck(),
+          new CutFieldCheck(),
+          new LostTailCheck(),
           new LostBillCheck(),
           new ShortProductListCheck(),
           new WithdrawalCheck(),
@@ -42,7 +44,11 @@ public final class SlipGate {
           new WaiverCheck());
   private static final List<GateCheck> OF_TRACES =
       Stream.of(
-              Stream.of(new TraceTablesCheck(), new CoveredDeclarationCheck(), new TopicCheck()),
+              Stream.of(
+                  new BillHistory(),
+                  new TraceTablesCheck(),
+                  new CoveredDeclarationCheck(),
+                  new TopicCheck()),
               Stream.of(TraceTable.values()).flatMap(TraceTable::checks),
               Stream.of(new NoticeMakerCheck(), new NoticeLotCheck(), new NoticeDayCheck()))
           .<GateCheck>flatMap(some -> some)
