@@ -1,11 +1,8 @@
 # B2882: a recall or a screen's finding that lies hundreds of parts deep has no proof
 
-- Status: open
+- Status: mended
 - Promises: P30, P250
 - Tests: files/deep_recall_has_no_proof.py
-- Kind: operations
-- Symptom: `why` gives 400, "more than 256 literals in this body", for a row of `recalls` or `screen` whose part lies a few hundred steps below the product.
-- Workaround: Prove the same finding from an assembly that is nearer to it.
 
 ## How it showed
 
@@ -21,3 +18,7 @@ By the message, the row's grounds are one query with literals for each step, whi
 An independent reading of what the journal, documents and tests admitted wrote it, at 55954b78.
 
 - Cause: `Prover.grounds` parses the row's grounds as one body, which meets the limit of 256 literals. Fix: have the form give them as rules of 200 literals each.
+
+## How it was mended
+
+A way of over 200 steps is now given as rules of 200 steps each, which the body calls.

@@ -1,10 +1,8 @@
 # B2883: `why` denies the finding that a peer has no products
 
-- Status: open
+- Status: mended
 - Promises: P30
 - Tests: files/finding_of_no_products_is_denied.py
-- Kind: operations
-- Symptom: At a peer with no product and no shipment, `recalls` has one finding that says so. `why` gives 404 for that row, as if it were not in the answer.
 
 ## How it showed
 
@@ -20,3 +18,7 @@ It was found after the last change of code, so it has no test.
 An independent reading of what the journal, documents and tests admitted wrote it, at 55954b78.
 
 - Cause: `Prover.grounds` takes a row with no grounds for one that is not there. Fix: its grounds are two absences, of `catalogue` and `shipped`.
+
+## How it was mended
+
+The row that says what a form lacks now has grounds: the absences of products and shipments, or for a screen of products or restricted values.

@@ -15,3 +15,5 @@ An independent test of the clients and connectors found it at 55954b78. The caus
 ## How it was mended
 
 A line whose part and answering member are the node's own is no line to `Records`, so the part has no bill. See [the design](../what-a-recall-reads.md), which also has the cost.
+
+The audit's row has `unknown_contents` for such a part too, unless its reseller lists it as raw (`EveryReasonTest`).

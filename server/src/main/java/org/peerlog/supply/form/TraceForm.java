@@ -136,7 +136,9 @@ record TraceForm(SavedQuery saved) implements Form {
     @Override
     public @Nullable String grounds(Value[] row, List<Missing> missing) {
       int part = columns().indexOf("Part");
-      return row.length > part ? trace.grounds(row[part], each -> isNamedBy(each, row)) : null;
+      return row.length > part
+          ? trace.grounds(row[part], each -> isNamedBy(each, row), missing.isEmpty())
+          : null;
     }
   }
 }

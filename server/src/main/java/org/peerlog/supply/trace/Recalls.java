@@ -219,6 +219,11 @@ public final class Recalls extends Trace {
   }
 
   @Override
+  String absences() {
+    return "not catalogue(_, product), not shipped(_, _, _)";
+  }
+
+  @Override
   void addGrounds(Finding finding, int edge, StringJoiner body) {
     Node node = graph.node(graph.targetOf(edge));
     List<String> atoms = new ArrayList<>();

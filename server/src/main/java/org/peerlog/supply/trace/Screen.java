@@ -226,6 +226,13 @@ public final class Screen extends Trace {
   }
 
   @Override
+  String absences() {
+    return starts.size() == 0
+        ? "not catalogue(_, product)"
+        : "not restricts(%s, _, _)".formatted(constant(topic));
+  }
+
+  @Override
   void addGrounds(Finding finding, int edge, StringJoiner body) {
     Node node = graph.node(graph.targetOf(edge));
     Value maker = finding.key().maker();

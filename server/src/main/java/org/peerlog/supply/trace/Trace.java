@@ -50,6 +50,9 @@ public abstract sealed class Trace permits Recalls, Screen {
           form_start(P, L, Customer, IsShipped), K = upper(trim(L)).
       """;
 
+  /** A body has a limit on its literals, so a longer way is given in rules. */
+  private static final int STEPS_IN_A_BODY = 200;
+
   /**
    * It adds nothing to the records. But the engine pulls a walk from the query's private starts
    * only if the first two rules are that row's and the record's.
@@ -120,6 +123,9 @@ public abstract sealed class Trace permits Recalls, Screen {
 
   /** Why the form has nothing to judge, or nothing to judge by; null if it has both. */
   abstract @Nullable String lack();
+
+  /** The literals that show the {@link #lack}. */
+  abstract String absences();
 
   /** Adds the atoms that show the finding, where that edge leads to it. */
   abstract void addGrounds(Finding finding, int edge, StringJoiner body);
@@ -209,7 +215,12 @@ public abstract sealed class Trace permits Recalls, Screen {
    *
    * @param part that of the row
    */
-  public final @Nullable String grounds(Value part, Predicate<Value[]> isWanted) {
+  public final @Nullable String grounds(
+      Value part, Predicate<Value[]> isWanted, boolean isComplete) {
+    if (lack() instanceof String what) {
+      Value[] row = lacking(what, isComplete);
+      return isComplete && isWanted.test(row) ? bodyFor(row).add(absences()).toString() : null;
+    }
     conclude();
     var reach = new Reach(graph, findings, memory);
     for (int i = 0; i < findings.size(); i++) {
@@ -228,16 +239,32 @@ public abstract sealed class Trace permits Recalls, Screen {
     return null;
   }
 
-  private String grounds(Line line, Finding finding, IntList way) {
+  private StringJoiner bodyFor(Value[] row) {
     var body = new StringJoiner(", ", "?- ", ".");
     for (int column = 0; column < 2; column++) {
-      body.add(columns().get(column) + " = " + constant(line.values[column]));
+      body.add(columns().get(column) + " = " + constant(row[column]));
     }
+    return body;
+  }
+
+  private String grounds(Line line, Finding finding, IntList way) {
+    List<String> steps = new ArrayList<>();
     for (int edge : way.subList(1, way.size()).toIntArray()) {
       Node above = graph.node(graph.sourceOf(edge));
       Node below = graph.node(graph.targetOf(edge));
       Value supplier = graph.label(edge).supplier();
-      body.add(atom("form__holds", above, above.lot(), below.part(), supplier, below.lot()) + ")");
+      steps.add(atom("form__holds", above, above.lot(), below.part(), supplier, below.lot()) + ")");
+    }
+    StringJoiner body = bodyFor(line.values);
+    var rules = new StringBuilder();
+    if (steps.size() <= STEPS_IN_A_BODY) {
+      steps.forEach(body::add);
+    } else {
+      for (int from = 0; from < steps.size(); from += STEPS_IN_A_BODY) {
+        List<String> some = steps.subList(from, Math.min(steps.size(), from + STEPS_IN_A_BODY));
+        rules.append("form_way(%d) :- %s.\n".formatted(from, String.join(", ", some)));
+        body.add("form_way(%d)".formatted(from));
+      }
     }
     int last = way.getInt(way.size() - 1);
     if (finding.key().status().equals(UNKNOWN)) {
@@ -245,7 +272,7 @@ public abstract sealed class Trace permits Recalls, Screen {
     } else {
       addGrounds(finding, last, body);
     }
-    return body.toString();
+    return rules + body.toString();
   }
 
   private void conclude() {
