@@ -25,3 +25,7 @@ The marks are rows of `form__added_source`, since a call to a new relation would
 
 `OwnAuditsTest` draws members with loops, spares, revocations, earlier rules and six kinds of rules for `source`, and copies waivers from the rows' own reasons. It holds `portfolio`, `products`, `upstream.findings`, both look-aheads and every row's grounds to each product's `upstream`.
 Its first run found one more difference: a sparse dossier lacked `no_bill` beside `member_in_outside`, since its lines are never asked for.
+
+## Cost
+
+On two nodes of one core and 2 GiB each, on a busy machine, with 10,000 products, a million parts and 100,000 findings, one run each: a repeated portfolio took 6.5 s against 8.0 s with 0.4.0, and `products` 4.7 s against 6.0 s. That is within the machine's noise. No maker there had rules of its own for `source`.

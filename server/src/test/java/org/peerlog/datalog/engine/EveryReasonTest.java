@@ -9,6 +9,7 @@ import static org.peerlog.datalog.engine.Forms.raw;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.KnownBug;
 
 /** No reason hides another from a waiver. Today is 2027-01-04. */
 class EveryReasonTest {
@@ -54,6 +55,17 @@ class EveryReasonTest {
     assertThat(forms.ask("upstream", "part", "pump").columns(6, 8))
         .containsExactly("finding|member_in_outside unknown_contents");
     assertThat(forms.ask("products").columns(0, 1)).containsExactly("pump|fail", "wing|fail");
+  }
+
+  @Test
+  @KnownBug(id = "B3471", cause = "a spare's evidence names only its first supplier")
+  void norOneWhoseOtherSupplierIsNoMember() {
+    String buyer =
+        assembly("wing", "pump", "b")
+            + "outside(b). outside(alder). bom(wing, pump, alder, 1). raw(pump). product(pump)."
+            + "waiver(pump, a, why, who, 2030-01-01, \"\", \"\").";
+    var forms = new Forms(buyer, RULES + raw("pump"));
+    assertThat(forms.ask("upstream", "part", "pump").columns(6)).containsExactly("finding");
   }
 
   @Test
