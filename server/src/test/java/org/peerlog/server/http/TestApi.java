@@ -124,7 +124,17 @@ final class TestApi implements AutoCloseable {
             TwoCopies.DIRECTORY.nodes().getFirst(),
             () -> TwoCopies.DIRECTORY,
             copies::get,
-            this::admit,
+            new Queries() {
+              @Override
+              public CompletionStage<Admission> admit(Question question) {
+                return TestApi.this.admit(question);
+              }
+
+              @Override
+              public boolean refusesUnready(Duration age, Duration allowed) {
+                return isBusy;
+              }
+            },
             memory,
             new Services.Access(
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
@@ -135,6 +145,7 @@ final class TestApi implements AutoCloseable {
                     new MachineState(
                         1,
                         1,
+                        0,
                         Instant.MAX,
                         null,
                         4,
