@@ -62,8 +62,19 @@ One core and 2 GiB for each of two nodes, on a busy machine, one run each. The c
 
 | | 0.4.0, as the bugs were reported | now |
 |---|---|---|
-| `recalls` of a million serial numbers, of 300 lines | `limit`, even with one line | 75 s |
+| `recalls` of a million serial numbers, of 300 lines | `limit`, even with one line | 64 s. It was 75 s while the starts went through a table of their own. The goal of 60 s is missed |
 | the recall of one of them | 4 to 9 s | 46 ms, then 10 ms |
 | `screen` of a million parts, where the portfolio takes 16 s, and 2.7 s when repeated | | 18 s, and 4.7 s |
+| `screen` of 4.4 million, where the portfolio takes 58 s | `limit` | 87 s, and 73 s with every part a finding |
+| `recalls` of those | | 65 s |
+
+These loads were timed on both releases. Each has 500,000 serial numbers in small letters, with an input and a shipment.
+
+| | 0.4.0 | now |
+|---|---|---|
+| the first | 14 s | 16 s, and 25 s in another run |
+| another, after a line has left the product's bill | 9 s | 61 s. It was 98 s while each lot was looked up once for each table |
+
+The second is the price of the marks: about five lookups for each new lot of a part that has lost a line. A merge with the sorted stored lots would spare most of them.
 
 **Wrong guess:** that `form__spelt(P, L, W), lot_input(P, W, …)` runs in that order. A stored relation goes first, so each lot read all its part's inputs, and 6,000 lots missed the deadline.

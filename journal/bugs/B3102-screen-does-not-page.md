@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P27, P50, P145
-- Tests: forms/screen_does_not_page.py
+- Tests: LargeTracesTest, forms/screen_does_not_page.py
 
 ## How it showed
 
@@ -19,3 +19,4 @@ An independent record of clients' requests under faults found it at 55954b78. Th
 ## How it was mended
 
 Declarations, notices, starts and findings are now numbers in arrays that can spill (`FindingTable`, `Starts`, `Notices`, `DeclaredValues`), and a row is made when it is written. See [the design](../what-a-recall-reads.md), which also has the cost.
+`LargeTracesTest` failed with `limit` without the fix.

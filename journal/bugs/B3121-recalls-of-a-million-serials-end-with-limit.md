@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P244, P103, P50, P145
-- Tests: size/recalls_of_a_million_serials_end_with_limit.py
+- Tests: LargeTracesTest, size/recalls_of_a_million_serials_end_with_limit.py
 
 ## How it showed
 
@@ -17,3 +17,4 @@ An independent test at the system's limits found it at 55954b78. The cause and t
 ## How it was mended
 
 Declarations, notices, starts and findings are now numbers in arrays that can spill (`FindingTable`, `Starts`, `Notices`, `DeclaredValues`), and a row is made when it is written. See [the design](../what-a-recall-reads.md), which also has the cost.
+`LargeTracesTest` failed with `limit` without the fix.
