@@ -1,10 +1,8 @@
 # B3356: the console's Back loses a draft
 
-- Status: open
+- Status: mended
 - Promises: P215
-- Tests: none
-- Kind: operations
-- Symptom: The console's Back loses a draft.
+- Tests: clients/console_history_keeps_written_queries.py
 
 ## How it showed
 
@@ -13,3 +11,7 @@ An independent test of the console in Chromium found it at 55954b78. The cause a
 - Steps: Ask a written query, type another without asking, ask a recall, and press Back.
 - Expected: The draft, as console.md says.
 - Got: The old query.
+
+## Fix
+
+Back asks the earlier query, and leaves the editor as it is if its text has not been asked.

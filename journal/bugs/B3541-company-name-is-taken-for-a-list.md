@@ -1,11 +1,8 @@
 # B3541: a company's name is taken for a list, and the advice makes a screen pass
 
-- Status: open
+- Status: mended
 - Promises: P246, P248
-- Tests: forms/company_name_is_taken_for_a_list.py
-- Kind: false-pass
-- Symptom: A list of restricted values is refused for one name such as `ABC Technology Co., Ltd`, and told to give each piece a row. If that is done, a part from that company passes.
-- Workaround: Load the list with `--skip-check names`, each time that it gains such a name.
+- Tests: UnreadRowsTest, forms/company_name_is_taken_for_a_list.py
 
 ## How it showed
 
@@ -20,6 +17,7 @@ An independent test of the fixes found it at 3115d42b. **It is a regression:** t
 
 `LotNames.beginsAndEndsAlike` takes a value for a list if it has `, ` anywhere, and its first and last words have the same number of letters, from two to four. It does not look at the words between. Values, unlike lots, can't become a habit.
 
-## A possible fix
+## Fix
 
-Ask that every piece between the commas be one code of that shape, and only warn in `restricted`, where a row too many hides nothing. Advise adding rows beside the whole text, and not in its place.
+Plain words are a list only if the second has the shape of the first, as the last must. A day needs two numbers under 40.
+`XYZ, LLC` still can't be told from `USA, CHN`, nor `PA66 GF30` from two lots. They are refused, and the message now gives both readings, and says to keep one name whole. So the case has `BYD Co., Ltd` in the place of `XYZ, LLC`.

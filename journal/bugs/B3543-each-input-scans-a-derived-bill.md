@@ -1,11 +1,8 @@
 # B3543: with a derived bill, a load of inputs takes time with the square of its size
 
-- Status: open
+- Status: mended
 - Promises: P160
 - Tests: forms/each_input_scans_a_derived_bill.py
-- Kind: overload
-- Symptom: At a member that derives `bom` from a table of its own, a load of 8,000 rows of `lot_input` takes 53 s. In 0.4.0 it took 0.15 s.
-- Workaround: Add an `.index` on the component column of that table.
 
 ## How it showed
 
@@ -26,6 +23,6 @@ With 2,000 declarations stored, a change of the rules took 3.2 s, where it took 
 
 From reading the code: `RespeltParts.judgeInputs` calls `KnownParts.reach` for each distinct input. That asks the rules for `bom` by its second column, in `PeerState.valuesBeside`, and each such question scans `erp`. `TraceSubjects.forEach` does so for every stored subject when the rules change.
 
-## A possible fix
+## Fix
 
-Read a derived relation once for the write, and merge it with the sorted subjects. Or name the missing index in a warning, as `explain` does.
+`DerivedColumn` counts the questions that read far more rows than they give. After 32 of them it lists the relation once, for the rest of the write. The list is charged to the request. Rules whose modes forbid a list are still asked for each value.

@@ -6,7 +6,7 @@ With --control, the names are written without their commas.
 from _forms import CONTROL, form, member, run, standard_rules
 from cluster import Refused, running
 
-NAMES = ["ABC Technology Co., Ltd", "XYZ, LLC", "Wuxi Metals, Corp", "Lead, isooctanoate lead salt"]
+NAMES = ["ABC Technology Co., Ltd", "BYD Co., Ltd", "Wuxi Metals, Corp", "Lead, isooctanoate lead salt"]
 
 
 def case():

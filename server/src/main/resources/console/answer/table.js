@@ -32,8 +32,9 @@ export class Table {
    * @param flag which rows stand out; see flag.js
    * @param open hears which row the user chose
    * @param yielding see ColumnWidths
+   * @param pinsFlag whether the flag's column stays in sight though it is far to the right
    */
-  constructor(label, columns, rows, { flag, open, yielding } = {}) {
+  constructor(label, columns, rows, { flag, open, yielding, pinsFlag } = {}) {
     const flagColumn = columns.indexOf(flag?.column);
     this.#isFlagged = flagTest(flag, columns);
     this.#rows = rows;
@@ -42,7 +43,7 @@ export class Table {
       ? columns.map((name, column) =>
           h(
             "div",
-            { role: "columnheader" },
+            { role: "columnheader", class: column === flagColumn && "of-flag" },
             button(visible(name), () => this.#sortBy(column)),
           ),
         )
@@ -50,7 +51,7 @@ export class Table {
     this.#grid = new Grid(label, this.#headers, (row) => this.#drawRow(row, flagColumn), open);
     this.#widths = new ColumnWidths(columns, yielding);
     this.element = h(
-      "section.card.table",
+      pinsFlag ? "section.card.table.pins-flag" : "section.card.table",
       {},
       h(
         "div.bar",
@@ -68,6 +69,11 @@ export class Table {
 
   get flagged() {
     return this.#rows.reduce((total, row) => total + this.#isFlagged(row), 0);
+  }
+
+  /** @returns {unknown[][] | undefined} the rows on show, if a filter hides some */
+  get filtered() {
+    return this.#order.shown.length < this.#rows.length ? this.#order.shown : undefined;
   }
 
   catchUp() {
@@ -137,7 +143,7 @@ export class Table {
       const text = visible(value);
       return h(
         "div",
-        { role: "gridcell", title: text, class: isNumber(value) && "integer" },
+        { role: "gridcell", title: text, class: column === flagColumn ? "of-flag" : isNumber(value) && "integer" },
         flagged && column === flagColumn ? h("strong.flag", {}, text) : text,
       );
     });

@@ -56,7 +56,7 @@ function silentList(writtenAt) {
  */
 export function valueList(values) {
   const counted = Object.entries(values).map(([value, parts]) => `${visible(value)} (${number(parts)})`);
-  return counted.length > 0 && h("p", {}, `Declared values, and their parts: ${counted.join(", ")}.`);
+  return counted.length > 0 && h("p.values", { tabindex: 0 }, `Declared values, and their parts: ${counted.join(", ")}.`);
 }
 
 export function missingList(missing) {

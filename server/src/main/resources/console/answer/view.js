@@ -31,7 +31,7 @@ export class AnswerView {
     this.#answer = answer;
     this.#inquiry = inquiry;
     this.#banner = new VerdictBanner(answer, inquiry.title, askAgain, [
-      button("Export CSV", () => download(inquiry.name, answer, "csv", toCsv(answer))),
+      button("Export CSV", () => download(inquiry.name, answer, "csv", toCsv(answer, this.#table?.filtered))),
       button("Export audit record", async () =>
         download(inquiry.name, answer, "json", recordText(await toRecord(answer))),
       ),
@@ -59,7 +59,8 @@ export class AnswerView {
     if (columns && !this.#table) {
       this.#table = new Table("Answer", columns, rows, {
         flag: this.#inquiry.flag,
-        open: this.#inquiry.hasTotals ? undefined : (row) => this.#explain(row),
+        open: this.#inquiry.hasTotals ? undefined : (row) => this.#open(row),
+        pinsFlag: this.#answer.question.form === "recalls",
       });
       this.#rowPanes.append(this.#table.element);
     }
@@ -168,6 +169,16 @@ export class AnswerView {
       group === null ? null : { label: visible(group), passes: (row) => row[column] === group },
       () => this.#picture.select(null),
     );
+  }
+
+  /**
+   * A product's result has no proof of its own: its audit is the reason.
+   * @param {unknown[]} row
+   */
+  #open(row) {
+    const product = this.#answer.question.form === "products" && row[this.#answer.columns.indexOf("Product")];
+    if (!product) return this.#explain(row);
+    location.hash = String(new URLSearchParams({ peer: this.#client.peer, ask: "upstream", part: String(product) }));
   }
 
   #explain(row) {

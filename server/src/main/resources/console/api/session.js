@@ -28,7 +28,7 @@ export function startSession(peer, token) {
 
 /**
  * Keeps what was typed or chosen across a reload. It ends with the session, as the tab's history does not.
- * @param {"query" | "product"} name
+ * @param {"query" | "asked" | "product" | "signIn"} name
  * @param {string} text
  */
 export function keep(name, text) {
@@ -37,7 +37,7 @@ export function keep(name, text) {
 }
 
 /**
- * @param {"query" | "product"} name
+ * @param {"query" | "asked" | "product" | "signIn"} name
  * @returns {string | undefined}
  */
 export function kept(name) {

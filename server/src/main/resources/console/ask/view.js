@@ -42,8 +42,11 @@ export function askView(client, status) {
   let usualFlag;
   /** @type {{fragment: string, query?: string} | undefined} the question on show, as Back finds it */
   let place;
-  /** @type {Set<string>} Back asks no written query but these: the tab's history outlasts a sign-out. */
-  const written = new Set();
+  /** Back asks only the written queries of this sign-in: the tab's history outlasts a sign-out. */
+  const signIn = kept("signIn") ?? String(Math.random());
+  keep("signIn", signIn);
+  /** @returns {string | undefined} the written query of the history's present entry */
+  const written = () => (history.state?.signIn === signIn ? history.state.query : undefined);
 
   /**
    * Gives a question its own entry in the browser's history.
@@ -55,21 +58,22 @@ export function askView(client, status) {
     const fragment = `#${new URLSearchParams({ peer: client.peer, ...parameters })}`;
     const isAnother = place && (place.fragment !== fragment || place.query !== query);
     place = { fragment, query };
-    history[isAnother ? "pushState" : "replaceState"](query, "", fragment);
+    history[isAnother ? "pushState" : "replaceState"]({ signIn, query }, "", fragment);
   }
 
   function restoreAddress() {
-    if (place && !address().has("ask") && !written.has(history.state))
-      history.replaceState(place.query, "", place.fragment);
+    if (place && !address().has("ask") && written() === undefined)
+      history.replaceState({ signIn, query: place.query }, "", place.fragment);
   }
 
   /** The last verdict goes first, so that it never stands under a question that can't be asked. */
   async function askAddress() {
     const questions = await offered;
     const link = address();
-    if (!link.has("ask") && !written.has(history.state)) return;
+    const query = link.has("ask") ? undefined : written();
+    if (!link.has("ask") && query === undefined) return;
     // After a change to the peer, the editor may hold edits that have not been asked yet.
-    if (!link.has("ask") && place?.query === history.state) return void askWritten(history.state);
+    if (query !== undefined && place?.query === query) return void askWritten(query);
     place = undefined;
     current?.dispose();
     fill(result);
@@ -80,6 +84,10 @@ export function askView(client, status) {
       return;
     }
     choose(linked);
+    if (query !== undefined && free.editor.text !== kept("asked")) {
+      remember({ view: "ask" }, query); // The editor keeps its draft.
+      return void askWritten(query);
+    }
     linked.fillIn(link);
     linked.element.requestSubmit();
   }
@@ -111,7 +119,7 @@ export function askView(client, status) {
     async function submit() {
       const query = editor.text;
       editor.clearError();
-      written.add(query);
+      keep("asked", query);
       remember({ view: "ask" }, query);
       const { error } = await askWritten(query);
       if (error && editor.text === query) editor.showError(error);
@@ -124,7 +132,7 @@ export function askView(client, status) {
       h("button.primary", {}, "Ask"),
     );
     function fillIn() {
-      editor.text = history.state;
+      editor.text = written();
     }
     return { title: "Write a query", element, editor, fillIn };
   }

@@ -55,12 +55,12 @@ export function portfolioView(client, status) {
     const answer = (latest = new Answer(client, { form: "portfolio", parameters: {}, sign: true }));
     /** @type {ReturnType<typeof changesPane> | undefined} */
     let changes = undefined;
-    /** @type {{columns: string[], rows: unknown[][]}} */
+    /** @type {{columns: string[], rows: unknown[][], table?: Table}} */
     let shown = { columns: PRODUCT_COLUMNS, rows: [] };
     const banner = new VerdictBanner(answer, "All products", ask, [
       button("Export products", () => {
         const { state, verdict, truth } = answer;
-        download("products", answer, "csv", toCsv({ state, verdict, truth, ...shown }));
+        download("products", answer, "csv", toCsv({ state, verdict, truth, ...shown }, shown.table?.filtered));
       }),
       button("Export findings", () => download("portfolio", answer, "csv", toCsv(answer))),
       button("Export audit record", async () => {
@@ -92,8 +92,8 @@ export function portfolioView(client, status) {
       open: (/** @type {[string]} */ [product]) => choose(product, wanted),
       yielding: PRODUCT_COLUMNS[0],
     };
-    shown = { columns: PRODUCT_COLUMNS, rows: products };
     const table = new Table("Products", PRODUCT_COLUMNS, products, options);
+    shown = { columns: PRODUCT_COLUMNS, rows: products, table };
     /** @type {string | undefined} */
     let wanted;
     /** @param {import("./findings.js").Change} change */
@@ -120,8 +120,9 @@ export function portfolioView(client, status) {
     if (answer !== latest || !results.verdict) return;
     const rows = resultRows(results, products);
     if (!rows.length) return;
-    shown = { columns: RESULT_COLUMNS, rows };
-    table.element.replaceWith(new Table("Products", RESULT_COLUMNS, rows, options).element);
+    const resultTable = new Table("Products", RESULT_COLUMNS, rows, options);
+    shown = { columns: RESULT_COLUMNS, rows, table: resultTable };
+    table.element.replaceWith(resultTable.element);
     banner.show({ finding: h("strong", {}, describeResults(rows)) });
   }
 

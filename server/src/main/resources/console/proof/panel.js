@@ -92,13 +92,14 @@ export class ProofPanel {
           "This query has no verdict, so the versions to prove it at are unknown.",
         ),
       );
-    try {
-      const { proof } = await client.send(
-        "POST",
-        "/why",
-        provable(answer.repetition, row),
-        this.#abort.signal,
+    const request = provable(answer.repetition, row);
+    if (request.form && request.row === row && row[answer.columns.indexOf("Settled")] === "no")
+      return fill(
+        this.#proof,
+        notice("plain", "No proof.", "This row is in doubt until the missing members have answered."),
       );
+    try {
+      const { proof } = await client.send("POST", "/why", request, this.#abort.signal);
       fill(
         this.#proof,
         proof.from?.length

@@ -6,13 +6,18 @@ const LOOKS_LIKE_A_FORMULA = /^(?:[\t\r\n]|\s*[=+\-@＝＋－＠])/;
 /** Where the separator is not the comma, a cell begins here, and quotes around it do not help. */
 const INNER_CELL = /([;\t\r\n][\s"]*)([=+\-@＝＋－＠])?/g;
 
-export function toCsv({ state, columns, rows, truth, verdict }) {
+/**
+ * @param {any} answer
+ * @param {unknown[][]} [filtered] the rows that a filter has left, if it hides some
+ */
+export function toCsv({ state, columns, rows, truth, verdict }, filtered) {
   const missing = verdict.missing.map(({ peer, reason }) => `${peer} (${reason})`).join(", ");
   const warning =
     state === "complete"
       ? []
       : [[`INCOMPLETE ANSWER: rows may be missing. No full answer from: ${missing}`]];
-  const table = columns.length ? [columns, ...rows] : [["Result"], [truth]];
+  if (filtered) warning.push([`FILTERED: only ${filtered.length} of the answer's ${rows.length} rows.`]);
+  const table = columns.length ? [columns, ...(filtered ?? rows)] : [["Result"], [truth]];
   return (
     BYTE_ORDER_MARK + [...warning, ...table].map((row) => `${row.map(cell).join(",")}\r\n`).join("")
   );

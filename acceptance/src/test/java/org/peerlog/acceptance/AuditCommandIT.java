@@ -90,7 +90,8 @@ class AuditCommandIT {
     Launcher.Result audit = run("audit", "--all").expect(3);
 
     assertThat(audit.out().lines().skip(1).map(row -> row.split(",", -1)[0]))
-        .containsExactly("BOLT", "GEARBOX", "ORPHANED", "PUMP", "REVOKED");
+        .containsExactly("BOLT", "GEARBOX", "PUMP", "REVOKED");
+    assertThat(audit.out().lines().toList().get(1)).contains("departed", "ORPHANED");
   }
 
   @Test

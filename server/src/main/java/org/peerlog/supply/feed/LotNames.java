@@ -46,7 +46,7 @@ public final class LotNames {
   /** What a spreadsheet makes of a registry number such as 7789-06-2. */
   private static final Pattern DAY =
       Pattern.compile(
-          "(\\d\\d?([/.])\\d\\d?\\2(\\d\\d|\\d{4})|\\d\\d?-\\d\\d?-\\d{4}|\\d{4}/\\d\\d?/\\d\\d?|\\d{4}-\\d\\d-0\\d)(["
+          "([0-3]?\\d([/.])[0-3]?\\d\\2(\\d\\d|\\d{4})|\\d\\d?-\\d\\d?-\\d{4}|\\d{4}/\\d\\d?/\\d\\d?|\\d{4}-\\d\\d-0\\d)(["
               + " T]\\d\\d?:.*)?|\\d\\d?[- ]\\p{L}{3}[- ]\\d{4}");
 
   private LotNames() {}
@@ -89,7 +89,9 @@ public final class LotNames {
     if (text.equals("*")) {
       problem = "does not stand for any here, and would match nothing; give each a row of its own";
     } else if (text.indexOf(';') >= 0 || beginsAndEndsAlike(text)) {
-      problem = "looks like several, and would match none of them; give each a row of its own";
+      problem =
+          "looks like several, and would match none of them; if so, give each a row of its own."
+              + " If it is one name, keep it whole, and skip the check of names";
     } else if (DAY.matcher(text).matches()) {
       problem =
           "is a number that a spreadsheet has turned into a date; export the file again, with that"
@@ -104,7 +106,8 @@ public final class LotNames {
 
   /**
    * Whether it begins and ends with codes of one shape, as {@code H-70 to H-80} and {@code DE, CN}
-   * do. Plain words or numbers count only on both sides of a comma, and letters around a slash.
+   * do. Plain words or numbers count only on both sides of a comma, and letters around a slash. If
+   * the second plain word has another shape, it is a name, such as {@code ABC Metals, Ltd}.
    */
   private static boolean beginsAndEndsAlike(String text) {
     String[] codes = GAP.split(text, -1);
@@ -114,6 +117,7 @@ public final class LotNames {
     String shape = shapeOf(codes[0]);
     boolean isPlain = shape.equals("9") || !shape.contains("9");
     return shape.equals(shapeOf(codes[codes.length - 1]))
+        && (shape.contains("9") || shape.equals(shapeOf(codes[1])))
         && (shape.equals("9") || (shape.length() <= 64 && SHORT_CODE.matcher(shape).matches()))
         && (!isPlain || text.contains(", ") || (!shape.equals("9") && !text.contains(" ")));
   }

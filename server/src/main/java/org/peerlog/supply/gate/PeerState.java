@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.PRODUCT;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -29,6 +31,7 @@ final class PeerState {
   private final StagedSnapshot facts;
   private final LocalQueries queries;
   private final RowMemory memory = new RowMemory();
+  private final Map<KnownParts.Place, DerivedColumn> derived = new HashMap<>();
 
   /** The rules fail, or cost too much. A check that meets this can't tell if the write is safe. */
   static final class UnansweredException extends RuntimeException {
@@ -88,7 +91,7 @@ final class PeerState {
                 return false;
               });
       if (hasRules(relation)) {
-        ask(facts, relation, column, value).rows().forEach(row -> values.add(row[wanted]));
+        derivedRows(relation, column, value).forEach(row -> values.add(row[wanted]));
       }
     }
     return values;
@@ -141,7 +144,17 @@ final class PeerState {
     return StandardTables.fits(rules(), relation)
         && (find(relation, column, value, stored -> test.test(stored.row())) != null
             || (hasRules(relation)
-                && ask(facts, relation, column, value).rows().stream().anyMatch(test)));
+                && derivedRows(relation, column, value).stream().anyMatch(test)));
+  }
+
+  private List<Value[]> derivedRows(String relation, int column, Value value) {
+    return derived
+        .computeIfAbsent(
+            new KnownParts.Place(relation, column),
+            _ ->
+                new DerivedColumn(
+                    queries, facts, requireNonNull(rules().relation(relation)), column))
+        .rowsWith(value, () -> ask(facts, relation, column, value).rows());
   }
 
   boolean has(String relation, Value first) {

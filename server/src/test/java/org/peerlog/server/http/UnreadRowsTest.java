@@ -107,6 +107,7 @@ class UnreadRowsTest {
         "restricted,svhc,7789-06-02,ours | turned into a date",
         "restricted,svhc,7789-06-2;1333-82-0,ours | looks like several",
         "restricted,svhc,7789-06-2~/~1333-82-0,ours | looks like several",
+        "restricted,svhc,USA/CHN,ours | If it is one name, keep it whole",
         "restricted,svhc,*,ours | does not stand for any",
         "-shipment,DOOR,S-1,Air,@-9 | 1 row of shipment, which could hide a finding: (DOOR, S-1,"
             + " Air"
@@ -121,6 +122,7 @@ class UnreadRowsTest {
       value = {
         RESPELT + "part,00417 notice,N-1,417,acme,*,cracks,@-3 declaration,417,acme,svhc,lead,@9,x",
         NO_LEAD + "declaration,00417,acme,SVHC,none,@90,y",
+        "restricted,svhc,85.17.12,ours",
         "-bom,DOOR,LATCH-01,smelt,1 bom,DOOR,LATCH-01B,smelt,1",
         "-bom,DOOR,00417,acme,4 bom,DOOR,00418,acme,4 part,00418",
         "notice,N,INGOT,smelt,H-1,x,@-1 notice,N,INGOT,Birch,H-1,x,@-1",

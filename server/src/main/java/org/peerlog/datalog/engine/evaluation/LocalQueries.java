@@ -37,6 +37,7 @@ public final class LocalQueries implements AutoCloseable {
   public record Answers(List<Value[]> rows, boolean asksOthers) {}
 
   private final QueryContext query;
+  private long spentFuel;
 
   public LocalQueries(Directory directory, Peer peer, Date today, MemoryAccount memory) {
     var limits = new EngineLimits(MOST_FUEL, MOST_FUEL, 0, 0, 0, MOST_FUEL, 0);
@@ -62,6 +63,7 @@ public final class LocalQueries implements AutoCloseable {
       try {
         Page page = solver.answers(plan, peer.frameFor(plan, binding));
         Fuel.spend(1 + usage.fuel, 0);
+        spentFuel += usage.fuel;
         if (!(solver.neededCall() instanceof Row call)) {
           return new Answers(rowsOf(page, plan.answerWidth(), column, given), calls > 0);
         }
@@ -73,6 +75,11 @@ public final class LocalQueries implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** The work of all the answers so far, which is about one unit for each row read. */
+  public long spentFuel() {
+    return spentFuel;
   }
 
   /** False if each of the relation's modes needs a value. */
