@@ -6,6 +6,7 @@
 A design with no forecast, *seniority*, had missed 13 admitted queries in a model where booking missed 835. Meanwhile [the walk](one-walk.md) was rewritten under both.
 
 **Booking stays,** with a trial like seniority's for the queries that have no price. Seniority keeps the deadlines better, but it can't serve a burst that fits, and it refuses a flood's bystanders. The choice rests on the simulation alone: neither rival ran on real processes.
+[The last section](#rank-and-pace) is later, was measured on real ones, and has what is left now.
 
 Unless it says otherwise, a figure is one run of `LoadComparison` or `LoadTest`.
 
@@ -203,4 +204,74 @@ The longer book may have a price. `late_429` was 5, 4, 19 and 2 in `crash`, `dis
 
 ## Rank and pace
 
-A trace of real nodes showed that most late refusals after a restart had lain unread while the event loop waited for a core. So the rank was built again, and each change below was judged on real processes.
+An independent trace of real nodes at 55954b78 showed that admission caused few of the late refusals after a restart. Of 853, 727 had lain unread while the event loop waited for a core, and 87 came from [a plain bug](bugs/B3300-port-takes-no-connections-for-a-second.md).
+So these changes were judged on real processes: ten trained nodes on four cores, as root unless it says otherwise.
+
+**The host was busy, and its speed varied by half between runs.** The same build's warm-up gave 33 answers a second in one run, and 46 in another. So single runs show little about answers, and changes were also switched on and off in turns within one cluster. Nodes get faster all through such a run, which the order of turns evens out only in part.
+
+### What was built
+
+- **The rank** (`FirstRank`, [B3500](bugs/B3500-refusal-waits-for-a-core.md)). The earlier try lowered a node's other threads once it had started, so a starting node starved the running ones. Now the loops go up if the process may do that, and otherwise the rest go down before anything starts.
+  A loop starts many threads, through executors, and each inherits its rank. A hook in each executor would be forgotten, so one thread lowers the strays whenever the JVM's count of threads has changed.
+- **The parser's timer** (`LastChance`, [B3501](bugs/B3501-query-is-refused-late-after-waiting-for-its-parser.md)). With the rank alone, 13 of one run's 17 late refusals were forms that admission first saw after 1.2 to 2.0 s. In the next three runs, 5 of 36 were forms.
+- **The pace and its door** (`Pace`, [B3502](bugs/B3502-sudden-overload-makes-short-deadlines-miss.md)).
+- With a prompt loop, `SlowStart` may never begin, and four misses were of short queries at a restarted node that saw no load. Other unread refusals now count as a cold crowd too. Its gain was not measured alone.
+
+### Whole scenarios
+
+Each cell is one run: misses; answers; thousands of rows. The crowds of `restart` and `storm` are the same 600 clients, who ask again sooner if they are refused sooner.
+
+| | 55954b78 | the rank alone | all |
+|---|---|---|---|
+| `overload`, seed 9503 | 41; 11,323; 243 | 2; 8,888; 191 | 0; 11,486; 246 |
+| its offered 3×, a second | 660 | 400 | 450 |
+| `restart`, seed 9501 | 12; 93; 1.2 | 5; 35; 0.6 | 11; 15; 0.2 |
+| the same, with no right to raise a priority | | 9; 25; 0.6 | |
+| `restart`, seed 9513, one run after the other | 79; 66; 1.0 | | 13; 10; 0.2 |
+| `storm`, seed 9502 | 1; 6,297; 143 | 4; 2,832; 100 | |
+| `storm`, seed 9512, with equal warm-ups | 0; 4,239; 102 | | **2; 2,909; 60** |
+| 1,000 TLS connections at a new JVM: refusals after a second | 908 | | 329 |
+| the same, three later crowds: those refusals; answers | 261; 17 | | 0; 2 |
+
+The old build's first runs had a quiet host. `overload` offers multiples of the capacity that it has just measured, so the new builds were offered a third less, which flatters them.
+**The aim of 90% of the answers is not met in `restart` or `storm`,** and only `overload` had no miss.
+
+### In turns, at one offered load
+
+| answers; misses | no rank | the rank | the rank, and another change |
+|---|---|---|---|
+| `storm`'s crowd, warm nodes, three turns each | 5,781; 0 | 6,950; 0 | a first door: 9,789; 0 |
+| cold nodes, six turns each | 2,161; **105** | 1,261; 0 | that door: 1,520; 0 |
+| cold nodes again, six turns each | 4,563; 0 | 4,280; 0 | a quarter of the time for reading: 3,382; 0 |
+| 2,800 queries in 7 s, one turn each | 1,472; 0 | 1,402; 0 | the pace: 1,763; 0 |
+
+Refusals after 0.9 s were 21, 110 and 16 in the first three rows without the rank, and 0, 4 and 0 with it. The first row's turns always came in the same order, which favours the later columns. The two cold rows shared their cores with other tests, so repeat them on quiet ones.
+So the rank ends the bursts of late refusals, and costs cold nodes between 6% and 42% of their answers. The door wins some of that back.
+
+### What was tried and not kept
+
+| tried | result |
+|---|---|
+| The pace by the queries that have been *kept*, as first prototyped | Replayed on the record of the 35 misses at 3×, it caught 15, or 24 with a margin of five. Counting all *open* queries caught all 35, with a margin of two |
+| The pace with no door | In `PaceTest` it refuses every query at 0.75 s, so none ends and the pace stays at nothing: 8 to 23 answers where 300 fit |
+| The pace with no sign of a queue | In `PaceTest`, queries that only had far to go were refused |
+| The pace for long deadlines | Replayed, it would have refused 1,368 of a burst's 1,523 slow answers, which all came within 7.5 s of 30 |
+| The pace at each tick of the last chance | 13 refusals after 0.9 s in a turn, and none if judged once |
+| The door from a burst's first moment | 31 answers of a burst with 3 s, where 55954b78 had 161. It now waits until a crowd has lasted 0.75 s; that burst was not run again |
+| One decision for every rule, in place of the ticker's window | No miss in turns, with or without it. In one `restart`, four misses had no sign of load at their one chance. With the rank the ticker is as prompt as the loop, so its window stays |
+| That decision at 0.6 s | 7,689 answers against 6,950, within the warming of the nodes. It would refuse more across an ocean, so it needs a run there |
+| The pace in place of the rule for deadlines under 3.2 s | 8,203 answers, where the door had 9,789 |
+| A smaller `ReadingBudget` | We guessed that a loop which is never kept waiting reads more within the same share of the clock, and so starves the worker. Reading less only lost answers: see the table |
+| Blaming the rank for slow warm-ups | One after the other, the two builds had 696 and 669 answers, and each kind of thread the same time within a tenth |
+
+Nothing was deleted: this door does not replace `Crowd`, `SlowStart` or `RefusedTokens`, and no run was made without booking.
+
+### What is left, by cause
+
+1. **A new JVM stalls for over 0.2 s,** and so skips a last chance or sends it late. Eight of the last run's 13 misses came from one such moment at one node, and the traces have queries with no tick between 0.75 and 0.95 s. We suspect a safepoint, or admission's lock, that waits for a thread of the ordinary rank. Trace that first.
+2. **The answers that the rank costs cold nodes.** The cause is not known. A lead of five steps was not tried.
+3. **A lone query with 4 s, beside a crowd that is refused unread.** Its origin has under 16 open, so the pace does not judge it. These were both misses of `storm`.
+4. **Load that is blamed on a query** whose links were reset again and again: 1 to 3 in three of five whole runs of `storm`, on old and new builds, each after four or more attempts ([B110](bugs/B110-load-is-blamed-on-a-query.md)).
+5. **Not begun:** a query that loses its memory gets 429 at any age; reads at a cold or woken node (B571, B248, B1800); B85, B632 and B1970; floods (B642, B1113); B111 and B2881. The pace may refuse more of a burst that fits and allows under 6.4 s, and `bursts.py` was not run.
+
+No excuse has left `expected.py`. `three-copies` and `network` had no violation, but each ran only once.

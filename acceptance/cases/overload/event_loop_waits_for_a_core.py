@@ -58,7 +58,8 @@ if __name__ == "__main__":
     shows = case(may_raise=True)
     with tempfile.TemporaryDirectory() as folder:
         launcher = Path(folder) / "peerlog"
-        launcher.write_text(f'#!/bin/sh\nexec prlimit --nice=0 setpriv --bounding-set=-sys_nice "{default_launcher()}" "$@"\n')
+        without_the_right = "prlimit --nice=0 setpriv --bounding-set=-sys_nice"
+        launcher.write_text(f'#!/bin/sh\nexec {without_the_right} "{default_launcher()}" "$@"\n')
         launcher.chmod(0o755)
         os.environ["PEERLOG"] = str(launcher)
         shows |= case(may_raise=False)
