@@ -145,6 +145,7 @@ final class TestApi implements AutoCloseable {
                     new MachineState(
                         1,
                         1,
+                        0,
                         Instant.MAX,
                         null,
                         4,
