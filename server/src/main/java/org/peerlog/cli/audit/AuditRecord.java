@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -106,13 +107,19 @@ public record AuditRecord(
   }
 
   public void write(Path file) throws IOException {
-    save(file, RecordJson.print(this));
+    save(file, out -> RecordJson.write(this, out));
   }
 
   static void save(Path file, String text) throws IOException {
+    save(file, out -> out.write(text));
+  }
+
+  private static void save(Path file, TextFiles.Content text) throws IOException {
     if (Files.exists(file, NOFOLLOW_LINKS) && !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
       // Replacing a pipe, a device or a link, such as /dev/stdout, would delete it.
-      Files.writeString(file, text);
+      try (Writer out = Files.newBufferedWriter(file)) {
+        text.writeTo(out);
+      }
     } else {
       TextFiles.replace(file, text);
     }

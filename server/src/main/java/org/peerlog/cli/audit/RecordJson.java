@@ -7,11 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.peerlog.cli.output.Exit;
@@ -31,7 +33,13 @@ final class RecordJson {
 
   private RecordJson() {}
 
-  static String print(AuditRecord record) throws JsonProcessingException {
+  static String print(AuditRecord record) throws IOException {
+    var text = new StringWriter();
+    write(record, text);
+    return text.toString();
+  }
+
+  static void write(AuditRecord record, Writer out) throws IOException {
     var fields = new LinkedHashMap<String, Object>();
     fields.put("format", RecordHead.FORMAT);
     fields.put("peer", record.peer());
@@ -54,15 +62,18 @@ final class RecordJson {
     }
     fields.put("columns", record.columns());
 
-    var text = new StringJoiner(",\n  ", "{\n  ", "\n}\n");
+    out.write("{\n");
     for (var field : fields.entrySet()) {
-      text.add("\"" + field.getKey() + "\": " + JSON.writeValueAsString(field.getValue()));
+      out.write(
+          "  \"" + field.getKey() + "\": " + JSON.writeValueAsString(field.getValue()) + ",\n");
     }
-    var rows = new StringJoiner(",\n    ", "[\n    ", "\n  ]").setEmptyValue("[]");
+    out.write("  \"rows\": [");
+    String separator = "\n    ";
     for (List<Object> row : record.rows()) {
-      rows.add(JSON.writeValueAsString(row));
+      out.write(separator + JSON.writeValueAsString(row));
+      separator = ",\n    ";
     }
-    return text.add("\"rows\": " + rows).toString();
+    out.write(record.rows().isEmpty() ? "]\n}\n" : "\n  ]\n}\n");
   }
 
   static AuditRecord parse(String name, String text) {

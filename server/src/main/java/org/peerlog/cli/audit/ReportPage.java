@@ -2,7 +2,7 @@ package org.peerlog.cli.audit;
 
 import static java.util.stream.Collectors.joining;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +78,7 @@ final class ReportPage {
       return new ReportPage(record, layout).write();
     } catch (TrustException e) {
       throw new Failure(Exit.DIFFERENT, "the record can't be used: " + e.getMessage());
-    } catch (JsonProcessingException e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
@@ -104,7 +104,7 @@ final class ReportPage {
     return record;
   }
 
-  private String write() throws JsonProcessingException {
+  private String write() throws IOException {
     html.append(
             "<!doctype html>\n<html lang=\"en\">\n<meta charset=\"utf-8\">\n"
                 + markOf(layout)

@@ -1,359 +1,295 @@
 package org.peerlog.cli.monitor;
 
 import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.collectingAndThen;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+import static org.peerlog.cli.monitor.FindingRow.AUDIT;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import org.peerlog.cli.monitor.Digest.Absence;
+import java.util.stream.Stream;
 import org.peerlog.cli.monitor.Digest.Change;
 import org.peerlog.cli.monitor.Digest.Kind;
 import org.peerlog.cli.monitor.Reported.Open;
+import org.peerlog.cli.monitor.Reported.PastAudit;
+import org.peerlog.cli.monitor.Reported.Unasked;
 import org.peerlog.client.Verdict;
-import org.peerlog.client.Verdict.Missing;
 import org.peerlog.supply.form.Reason;
 
 /**
- * Brings what has been {@link Reported} up to date with one run's answers, and lists the changes.
+ * Brings the findings that have been {@link Reported} up to date with one run's answers, and lists
+ * the changes. The portfolio comes first, and then the recalls and each screen.
  *
  * <p>Invariant: an incomplete answer only adds, and only what the complete one would have too. So a
  * supplier's outage neither resolves its findings nor makes new ones of its parts. Nor does a lost
  * bill: a finding stays open while a part whose contents have since gone out of sight may hide it.
  */
 final class Comparison {
-  private static final int MOST_PRODUCTS = 20;
-
-  private final Reported before;
   private final long run;
-  private final Map<List<String>, Open> open = new LinkedHashMap<>();
-  private final Map<List<String>, Open> earlierByPart = new HashMap<>();
-
-  /** By key, and then by last day, which products' own waivers can make differ. */
-  private final Map<List<String>, Map<String, PortfolioRow>> expiring;
-
-  private final Map<String, String> reasons = new TreeMap<>();
+  private final Map<FindingRow.Key, Open> open = new LinkedHashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<Digest.Hidden> hidden = new ArrayList<>();
-  private final Map<String, List<Long>> versions;
+  private final Expiries expiries;
+  private final List<PastAudit> audits;
+  private final Map<String, Long> compared;
 
-  /** The keys of the {@link #withUnknownPast} whose parts have had a bill. */
-  private Set<List<String>> formerAssemblies = Set.of();
-
-  /** Tells a part that has no row because it passes from one that the audit did not reach. */
-  interface Passes {
-    boolean test(PortfolioRow row) throws IOException, InterruptedException;
-  }
+  /** The rows with unknown contents, as the run found them. */
+  private final List<Open> lostBefore;
 
   /**
    * @param run the number of this run's digest
    */
   Comparison(Reported before, long run) {
-    this.before = before;
     this.run = run;
-    for (Open each : before.open()) {
-      open.put(each.row().key(), each);
-      earlierByPart.put(List.of(each.row().part(), each.row().maker()), each);
+    before.open().forEach(each -> open.put(each.row().key(), each));
+    this.expiries = new Expiries(before.expiring(), changes::add);
+    this.audits = new ArrayList<>(before.audits());
+    this.compared = new TreeMap<>(before.compared());
+    this.lostBefore = before.open().stream().filter(each -> each.unknownSince() > 0).toList();
+  }
+
+  /**
+   * @param rows the settled ones, one for each key
+   */
+  void addPortfolio(List<FindingRow> rows, Verdict verdict, FormerBills formerBills, Asker asker)
+      throws IOException {
+    audits.add(new PastAudit(run, verdict.versions(), verdict.json().path("today").asText()));
+    add(AUDIT, rows, verdict.isComplete(), verdict, formerBills, asker);
+  }
+
+  /** Likewise for a recall or a screen. Only the portfolio shows all the bills that were lost. */
+  void addTrace(
+      String form,
+      List<FindingRow> rows,
+      boolean isComplete,
+      Verdict portfolio,
+      FormerBills formerBills,
+      Asker asker)
+      throws IOException {
+    add(form, rows, isComplete && isCompared(AUDIT), portfolio, formerBills, asker);
+  }
+
+  /** If a further question fails, it has still added what an incomplete answer would. */
+  private void add(
+      String form,
+      List<FindingRow> rows,
+      boolean isWhole,
+      Verdict portfolio,
+      FormerBills formerBills,
+      Asker asker)
+      throws IOException {
+    try {
+      if (isWhole) {
+        Losses losses = lossesOf(form);
+        List<Open> now = rows.stream().map(row -> losses.opened(row, run)).toList();
+        addAll(form, formerBills.settle(now, open.values(), audits), losses, asker, portfolio);
+        compared.put(form, run);
+      }
+    } finally {
+      if (!isCompared(form)) {
+        compared.putIfAbsent(form, run - 1);
+        addSome(form, rows);
+      }
     }
-    this.expiring = byKeyAndDay(before.expiring());
-    this.versions = new TreeMap<>(before.versions());
   }
 
-  /** The rows that do not show whether a bill was lost, but whose makers can say. */
-  List<PortfolioRow> withUnknownPast(List<PortfolioRow> rows) {
-    return before.open().isEmpty()
-        ? List.of()
-        : rows.stream().filter(this::hasUnknownPast).toList();
+  private boolean isCompared(String form) {
+    return compared.getOrDefault(form, 0L) == run;
   }
 
-  /**
-   * A part that passes has no row, so a bought one may be new, or an assembly that has moved to a
-   * non-member.
-   */
-  private boolean hasUnknownPast(PortfolioRow row) {
-    return !hasReasons(earlier(row)) && row.isBoughtWithoutBill();
+  /** The member no longer restricts the other screens' topics. */
+  void keepScreens(Set<String> forms) {
+    Predicate<String> isDropped = form -> form.startsWith("screen ") && !forms.contains(form);
+    select(isDropped).forEach(each -> resolve(each.row()));
+    compared.keySet().removeIf(isDropped);
   }
 
-  /**
-   * @param rows the settled ones
-   * @param formerAssemblies the keys of those {@link #withUnknownPast} that have had a bill
-   */
-  void addPortfolio(
-      List<PortfolioRow> rows, Verdict verdict, Set<List<String>> formerAssemblies, Passes passes)
-      throws IOException, InterruptedException {
-    this.formerAssemblies = formerAssemblies;
-    verdict.versions().forEach(this::addVersion);
-    if (verdict.isComplete()) {
-      addAll(rows, passes);
-      versions.clear();
-      verdict.versions().forEach(this::addVersion);
-    } else {
-      addSome(rows, verdict.missing());
-    }
+  Expiries expiries() {
+    return expiries;
   }
 
-  /**
-   * For a run that can't learn which of the {@link #withUnknownPast} have had a bill. A finding
-   * among them can't wait for the next run, so its bill counts as lost.
-   */
-  void addOnlyFindings(List<PortfolioRow> rows, Verdict verdict) {
-    formerAssemblies = byKey(withUnknownPast(rows)).keySet();
-    verdict.versions().forEach(this::addVersion);
-    addSome(rows, verdict.missing());
+  /** The recall's unknown parts of which the audit's findings do not tell as much. */
+  Stream<FindingRow> unknownToRecallsAlone(List<FindingRow> recalls) {
+    Losses losses = lossesOf(FindingRow.RECALLS);
+    return recalls.stream()
+        .filter(row -> row.isUnknown() && !row.part().isEmpty())
+        .filter(row -> row.isUnread() || !losses.isAuditedIn(row, row.products()));
   }
 
-  private void addVersion(String member, long version) {
-    var all = new TreeSet<>(versions.getOrDefault(member, List.of()));
-    all.add(version);
-    versions.put(member, List.copyOf(all));
+  private Losses lossesOf(String form) {
+    return new Losses(form, open, compared.getOrDefault(form, 0L), run);
   }
 
-  /** Takes the settled rows of an incomplete portfolio. */
-  private void addSome(List<PortfolioRow> rows, List<Missing> missing) {
-    missing.forEach(each -> reasons.putIfAbsent(each.peer(), each.reason()));
+  private List<Open> select(Predicate<String> isForm) {
+    return open.values().stream().filter(each -> isForm.test(each.row().form())).toList();
+  }
+
+  /** Takes the settled rows of an answer that may lack some. */
+  private void addSome(String form, List<FindingRow> rows) {
     // A lost bill may be back tonight, and be lost again before a complete audit can tell.
-    var lostBills = new LostBills(before.open());
-    for (PortfolioRow row : byKey(rows).values()) {
+    var lostBills = new LostBills(seenBy(form, lostBefore), run);
+    Losses losses = lossesOf(form);
+    for (FindingRow row : rows) {
       long seen = lostBills.lastRunBefore(row, run);
-      if (!(open.get(row.key())
-          instanceof Open(PortfolioRow old, long seenBefore, long since, List<String> former))) {
+      if (!(open.get(row.key()) instanceof Open before)) {
         if (row.isFinding()) {
-          update(opened(row, seen));
+          update(losses.opened(row, seen));
         }
-      } else if (row.isFinding() || !old.isFinding()) {
-        seen = onlyIn(row, old).isEmpty() ? seenBefore : Math.min(seen, seenBefore);
-        boolean isNews =
-            row.isFinding() != old.isFinding()
-                || !old.reasons().containsAll(row.reasons())
-                || (old.reasons().equals(row.reasons()) && wordsDiffer(old, row));
+      } else if (row.isFinding() || !before.row().isFinding()) {
+        FindingRow old = before.row();
+        seen = row.notIn(old).isEmpty() ? before.seen() : Math.min(seen, before.seen());
         // A product in which the part was accepted may have a waiver of its own.
         List<String> unseen = row.isFinding() == old.isFinding() ? old.products() : List.of();
         update(
-            isNews
-                ? opened(row.alsoIn(unseen), seen)
-                : new Open(old.alsoIn(row.products()), seen, since, former));
+            losses.opened(
+                isNews(old, row) ? row.alsoIn(unseen) : old.alsoIn(row.products()), seen));
       }
     }
   }
 
-  /** Takes the rows of a complete portfolio. */
-  private void addAll(List<PortfolioRow> rows, Passes passes)
-      throws IOException, InterruptedException {
-    Map<List<String>, Open> now = new LinkedHashMap<>();
-    byKey(rows).forEach((key, row) -> now.put(key, opened(row, run)));
-    var lostBills = new LostBills(now.values());
-    for (Open each : now.values()) {
-      Open old = open.getOrDefault(each.row().key(), each);
-      List<String> unseen =
-          onlyIn(old.row(), each.row()).stream()
-              .filter(product -> lostBills.hiding(old, product).isPresent())
-              .toList();
-      update(
-          lostBills.hiding(old).isEmpty()
-              ? each
-              : new Open(
-                  each.row().alsoIn(unseen),
-                  old.seen(),
-                  each.unknownSince(),
-                  each.formerProducts()));
+  /** Whether a row says more than was known, though some of its reasons or uses may be missing. */
+  private static boolean isNews(FindingRow old, FindingRow row) {
+    if (!row.isAudits()) {
+      boolean mayLackASureUse = old.status().equals("affected") && !row.status().equals("affected");
+      return !mayLackASureUse;
     }
-    for (Open old : before.open()) {
-      PortfolioRow row = old.row();
-      if (now.containsKey(row.key())) {
-        continue;
-      }
-      PortfolioRow lost = lostBills.hiding(old).orElse(null);
-      if (lost == null || passes.test(row)) {
-        open.remove(row.key());
-        note(Kind.RESOLVED, row, null);
-      } else {
-        hidden.add(
-            new Digest.Hidden(row.part(), row.maker(), row.status(), lost.part(), lost.maker()));
+    return row.isFinding() != old.isFinding()
+        || !old.reasons().containsAll(row.reasons())
+        || (old.reasons().equals(row.reasons()) && wordsDiffer(old, row));
+  }
+
+  /** Takes all the rows of a form. It changes nothing until it has had every answer. */
+  private void addAll(String form, List<Open> now, Losses losses, Asker asker, Verdict portfolio)
+      throws IOException {
+    List<Open> before = select(form::equals);
+    List<Open> tonight = form.equals(AUDIT) ? now : concat(select(AUDIT::equals), now);
+    var sight = new Sight(tonight, concat(before, now), losses, run, asker, portfolio);
+    List<Open> updates = new ArrayList<>(now.size());
+    for (Open each : now) {
+      Open old = open.get(each.row().key());
+      updates.add(old == null ? each : withHiddenUses(each, old, sight));
+    }
+    Set<FindingRow.Key> present = now.stream().map(each -> each.row().key()).collect(toSet());
+    List<FindingRow> ended = new ArrayList<>();
+    List<Digest.Hidden> behind = new ArrayList<>();
+    for (Open old : before) {
+      FindingRow row = old.row();
+      if (!present.contains(row.key())) {
+        Optional<FindingRow> lost = row.isTold() ? sight.hiding(old) : Optional.empty();
+        lost.ifPresentOrElse(part -> behind.add(Digest.Hidden.of(row, part)), () -> ended.add(row));
       }
     }
+    updates.forEach(this::update);
+    ended.forEach(this::resolve);
+    hidden.addAll(behind);
   }
 
-  /** A bill is its maker's, whoever supplies the part. */
-  private @Nullable Open earlier(PortfolioRow row) {
-    return open.containsKey(row.key())
-        ? open.get(row.key())
-        : earlierByPart.get(List.of(row.part(), row.maker()));
-  }
-
-  private static boolean hasReasons(@Nullable Open finding) {
-    return finding != null && !finding.row().reasons().isEmpty();
-  }
-
-  private Open opened(PortfolioRow row, long seen) {
-    Open old = earlier(row);
-    long since = unknownSince(row, old);
-    var former = new TreeSet<String>();
-    if (since > 0 && old != null) {
-      former.addAll(old.formerProducts());
-      former.addAll(onlyIn(old.row(), row));
+  private static Open withHiddenUses(Open now, Open old, Sight sight) throws IOException {
+    if (!now.row().isTold()) {
+      return now;
     }
-    return new Open(row, seen, since, List.copyOf(former));
-  }
-
-  private long unknownSince(PortfolioRow row, @Nullable Open old) {
-    if (row.doubts().isEmpty()) {
-      return 0;
-    }
-    if (old == null || !hasReasons(old)) {
-      return hasUnknownPast(row) && !formerAssemblies.contains(row.key()) ? 0 : run;
-    }
-    return old.row().doubts().equals(row.doubts()) ? old.unknownSince() : run;
-  }
-
-  void addMissing(List<Missing> missing) {
-    missing.forEach(each -> reasons.putIfAbsent(each.peer(), each.reason()));
-  }
-
-  void addExpiring(List<PortfolioRow> rows, List<Missing> missing) {
-    addMissing(missing);
-    Map<List<String>, Map<String, PortfolioRow>> now =
-        byKeyAndDay(
-            rows.stream().filter(row -> !row.isFinding() || row.has(Reason.BILL_CHANGES)).toList());
-    if (missing.isEmpty()) {
-      expiring.keySet().retainAll(now.keySet());
-    }
-    now.forEach((key, days) -> addExpiring(key, days, missing.isEmpty()));
-  }
-
-  private void addExpiring(List<String> key, Map<String, PortfolioRow> now, boolean isComplete) {
-    Map<String, PortfolioRow> told = expiring.getOrDefault(key, Map.of());
-    Map<String, PortfolioRow> days = new TreeMap<>(isComplete ? Map.of() : told);
-    for (PortfolioRow row : now.values()) {
-      PortfolioRow old = told.get(row.expires());
-      PortfolioRow known = old == null || isComplete ? row : row.alsoIn(old.products());
-      days.put(row.expires(), known);
-      if (old == null || !onlyIn(row, old).isEmpty()) {
-        note(Kind.EXPIRING, known, old);
+    List<String> unseen = new ArrayList<>(0);
+    for (String use : old.row().notIn(now.row())) {
+      if (sight.hiding(old, use).isPresent()) {
+        unseen.add(use);
       }
     }
-    expiring.put(key, days);
+    return unseen.isEmpty() && !sight.mayHaveMoreUses(old, now.row())
+        ? now
+        : now.with(now.row().alsoIn(unseen), old.seen());
   }
 
-  /** The open findings that a complete audit did not reach. */
+  private static List<Open> seenBy(String form, List<Open> rows) {
+    return rows.stream()
+        .filter(each -> each.row().isAudits() || each.row().form().equals(form))
+        .toList();
+  }
+
+  private static List<Open> concat(Collection<Open> some, Collection<Open> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
+  }
+
+  private void resolve(FindingRow row) {
+    open.remove(row.key());
+    if (row.isTold()) {
+      changes.add(Change.of(Kind.RESOLVED, row, null));
+    }
+  }
+
+  private void update(Open now) {
+    FindingRow row = now.row();
+    FindingRow old = open.put(row.key(), now) instanceof Open earlier ? earlier.row() : null;
+    if (row.isFinding()) {
+      expiries.dropFor(row);
+    }
+    if (!row.isTold()) {
+      return;
+    }
+    if (old == null || old.isFinding() != row.isFinding()) {
+      changes.add(Change.of(row.isFinding() ? Kind.NEW : Kind.ACCEPTED, row, old));
+    } else if (differ(old, row)) {
+      changes.add(Change.of(Kind.CHANGED, row, old));
+    }
+  }
+
+  /** The note has a notice's kind, and the day on which a non-member's part was revoked. */
+  private static boolean wordsDiffer(FindingRow old, FindingRow row) {
+    return !old.status().equals(row.status())
+        || (!old.note().equals(row.note())
+            && (row.isNotice() || (row.has(Reason.NON_MEMBER) && row.has(Reason.REVOKED))));
+  }
+
+  /** An accepted row's note says what it rests on. */
+  private static boolean differ(FindingRow old, FindingRow row) {
+    return wordsDiffer(old, row)
+        || !(old.reasons().isEmpty() || old.reasons().equals(row.reasons()))
+        || !(row.isFinding() || old.note().equals(row.note()))
+        || !old.notIn(row).isEmpty()
+        || !row.notIn(old).isEmpty();
+  }
+
+  /** The open findings that a complete answer did not reach. */
   List<Digest.Hidden> hidden() {
     return hidden;
   }
 
-  /** By kind, and then with those first that affect most products. */
+  /** By kind; then recalls, screens and the audit; and then those first that affect most. */
   List<Change> changes() {
-    return changes.stream()
-        .sorted(
-            comparing(Change::kind)
-                .thenComparingInt(each -> -each.affected())
-                .thenComparing(Change::part)
-                .thenComparing(Change::maker))
-        .toList();
+    changes.sort(
+        comparing(Change::kind)
+            .thenComparingInt(Comparison::rankOfForm)
+            .thenComparingInt(each -> -each.affected())
+            .thenComparing(Change::part)
+            .thenComparing(Change::maker)
+            .thenComparing(Change::note));
+    return changes;
   }
 
-  /**
-   * @param isBack a member that is not named as missing may be behind one that is, and still down
-   */
-  Reported after(String time, Predicate<String> isBack) {
-    Map<String, Absence> absent = new TreeMap<>();
-    before.outOfReach().forEach(each -> absent.put(each.peer(), each));
-    absent.keySet().removeIf(peer -> !reasons.containsKey(peer) && isBack.test(peer));
-    reasons.forEach(
-        (peer, reason) ->
-            absent.compute(
-                peer, (_, old) -> new Absence(peer, reason, old == null ? time : old.since())));
+  private static int rankOfForm(Change change) {
+    return change.reasons().contains("recall") ? 0 : change.reasons().contains("screen") ? 1 : 2;
+  }
+
+  Reported after(List<Digest.Absence> outOfReach, Map<String, List<String>> values) {
+    Set<Unasked> questions = open.values().stream().map(Open::unasked).collect(toSet());
+    long oldest = compared.values().stream().min(Long::compare).orElse(0L);
     return new Reported(
         List.copyOf(open.values()),
-        expiring.values().stream().flatMap(days -> days.values().stream()).toList(),
-        List.copyOf(absent.values()),
-        versions);
-  }
-
-  private void update(Open now) {
-    PortfolioRow row = now.row();
-    PortfolioRow old = open.put(row.key(), now) instanceof Open earlier ? earlier.row() : null;
-    if (row.isFinding() && expiring.get(row.key()) instanceof Map<String, PortfolioRow> days) {
-      days.values()
-          .removeIf(
-              each -> each.products().isEmpty() || !onlyIn(each, row).equals(each.products()));
-    }
-    if (old == null || old.isFinding() != row.isFinding()) {
-      note(row.isFinding() ? Kind.NEW : Kind.ACCEPTED, row, old);
-    } else if (differ(old, row)) {
-      note(Kind.CHANGED, row, old);
-    }
-  }
-
-  /** The note of a non-member's finding has the day of its revocation. */
-  private static boolean wordsDiffer(PortfolioRow old, PortfolioRow row) {
-    return !old.status().equals(row.status())
-        || (row.has(Reason.NON_MEMBER)
-            && row.has(Reason.REVOKED)
-            && !old.note().equals(row.note()));
-  }
-
-  /** An accepted row's note says what it rests on. */
-  private static boolean differ(PortfolioRow old, PortfolioRow row) {
-    return wordsDiffer(old, row)
-        || !(old.reasons().isEmpty() || old.reasons().equals(row.reasons()))
-        || !(row.isFinding() || old.note().equals(row.note()))
-        || !onlyIn(old, row).isEmpty()
-        || !onlyIn(row, old).isEmpty();
-  }
-
-  private void note(Kind kind, PortfolioRow row, @Nullable PortfolioRow old) {
-    changes.add(
-        new Change(
-            kind,
-            row.part(),
-            row.maker(),
-            row.status(),
-            old == null || old.status().equals(row.status()) ? "" : old.status(),
-            row.reasons(),
-            old == null || old.reasons().equals(row.reasons()) ? List.of() : old.reasons(),
-            row.expires(),
-            row.note(),
-            row.products().size(),
-            row.products().stream().limit(MOST_PRODUCTS).toList(),
-            old == null ? List.of() : onlyIn(row, old),
-            old == null ? List.of() : onlyIn(old, row)));
-  }
-
-  private static List<String> onlyIn(PortfolioRow row, PortfolioRow other) {
-    if (row.products().equals(other.products())) {
-      return List.of();
-    }
-    Set<String> others = new HashSet<>(other.products());
-    return row.products().stream().filter(product -> !others.contains(product)).toList();
-  }
-
-  /** Products' own waivers give a part several rows, and so does a long list of products. */
-  static Map<List<String>, PortfolioRow> byKey(List<PortfolioRow> rows) {
-    return rows.stream()
-        .collect(
-            groupingBy(
-                PortfolioRow::key,
-                LinkedHashMap::new,
-                collectingAndThen(toList(), PortfolioRow::merged)));
-  }
-
-  private static Map<List<String>, Map<String, PortfolioRow>> byKeyAndDay(List<PortfolioRow> rows) {
-    return rows.stream()
-        .collect(
-            groupingBy(
-                PortfolioRow::key,
-                LinkedHashMap::new,
-                groupingBy(
-                    PortfolioRow::expires, collectingAndThen(toList(), PortfolioRow::merged))));
+        expiries.all(),
+        outOfReach,
+        audits.stream()
+            .filter(
+                audit ->
+                    audit.run() >= oldest
+                        || questions.stream().anyMatch(each -> each.covers(audit)))
+            .toList(),
+        compared,
+        values);
   }
 }

@@ -16,7 +16,9 @@ public interface Delivery {
       };
 
   /**
-   * @param file holds the digest
+   * @param digest only its {@code id}, {@code subject} and {@code text}, since its lists may be
+   *     long
+   * @param file holds all of it
    * @throws IOException unless it is known to have arrived
    */
   void send(JsonNode digest, Path file) throws IOException, InterruptedException;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.peerlog.cli.monitor.Digest.Change;
 import org.peerlog.cli.monitor.Digest.Kind;
@@ -34,12 +35,27 @@ final class DigestText {
         counts.add(ofKind(digest, kind).size() + " " + kind.word());
       }
     }
-    return "Peerlog digest %d for %s: %s".formatted(digest.number(), digest.peer(), counts);
+    long newValues = digest.values().stream().filter(Digest.DeclaredValue::isNew).count();
+    if (newValues > 0) {
+      counts.add(Screen.count(newValues, "new value"));
+    }
+    boolean seemsWhole = digest.status().equals("complete");
+    return "Peerlog digest %d for %s: %s%s"
+        .formatted(
+            digest.number(),
+            digest.peer(),
+            counts,
+            seemsWhole && !isAllChecked(digest) ? "; not all was checked" : "");
+  }
+
+  private static boolean isAllChecked(Digest digest) {
+    return digest.notAsked().isEmpty() && digest.notTraced().isEmpty();
   }
 
   static String of(Digest digest) {
     List<String> lines = new ArrayList<>(List.of(subject(digest)));
     section(lines, "Could not ask", digest.error().lines().toList());
+    section(lines, "Not answered", digest.notAsked(), each -> each.question() + ": " + each.why());
     section(
         lines,
         "Out of reach, so findings may be missing",
@@ -52,12 +68,19 @@ final class DigestText {
         digest.heldUp().stream().map(HeldUpProduct::line).toList());
     section(lines, "No longer out of reach", digest.backInReach());
     for (Kind kind : Kind.values()) {
-      section(lines, heading(kind), ofKind(digest, kind).stream().map(DigestText::line).toList());
+      section(lines, heading(kind), ofKind(digest, kind), DigestText::line);
     }
+    section(lines, "Out of sight, so still open", digest.outOfSight(), DigestText::line);
     section(
         lines,
-        "Out of sight, so still open",
-        digest.outOfSight().stream().map(DigestText::line).toList());
+        "Recalls may be missing, since these parts are unknown",
+        digest.notTraced(),
+        DigestText::line);
+    section(
+        lines,
+        "Declared values, which may be other words for restricted ones",
+        digest.values(),
+        DigestText::line);
     Map<String, Instant> writtenAt = new TreeMap<>();
     digest.writtenAt().forEach((member, time) -> writtenAt.put(member, Instant.parse(time)));
     section(
@@ -68,7 +91,9 @@ final class DigestText {
     lines.add(
         "%s: %s, %,d accepted, %,d expiring within %s."
             .formatted(
-                digest.status().equals("complete") && digest.outOfSight().isEmpty()
+                digest.status().equals("complete")
+                        && digest.outOfSight().isEmpty()
+                        && digest.notAsked().isEmpty()
                     ? "In all"
                     : "Last known",
                 Screen.count(digest.findings(), "finding"),
@@ -77,6 +102,9 @@ final class DigestText {
                 Screen.count(digest.withinDays(), "day")));
     if (!digest.record().isEmpty()) {
       lines.add("Signed record: " + digest.record());
+    }
+    if (!digest.otherRecords().isEmpty()) {
+      lines.add("Of recalls and screens: " + String.join(", ", digest.otherRecords()));
     }
     return lines.stream()
         .map(
@@ -102,9 +130,14 @@ final class DigestText {
   }
 
   private static void section(List<String> lines, String heading, List<String> entries) {
+    section(lines, heading, entries, entry -> entry);
+  }
+
+  private static <T> void section(
+      List<String> lines, String heading, List<T> entries, Function<T, String> words) {
     if (!entries.isEmpty()) {
       lines.addAll(List.of("", heading + ":"));
-      entries.stream().limit(MOST_LINES).forEach(entry -> lines.add("  " + entry));
+      entries.stream().limit(MOST_LINES).forEach(entry -> lines.add("  " + words.apply(entry)));
       if (entries.size() > MOST_LINES) {
         lines.add(
             "  ... and %,d more, which this digest's JSON lists"
@@ -119,8 +152,31 @@ final class DigestText {
             ? "there is no product to audit"
             : "the bill of %s from %s was not seen in full"
                 .formatted(hidden.behindPart(), hidden.behindMaker());
-    return "%s from %s: was \"%s\", and %s"
-        .formatted(hidden.part(), hidden.maker(), hidden.status(), cause);
+    return "%s from %s: was \"%s\"%s, and %s"
+        .formatted(
+            hidden.part(),
+            hidden.maker(),
+            hidden.status(),
+            hidden.note().isEmpty() ? "" : " (" + hidden.note() + ")",
+            cause);
+  }
+
+  private static String line(Digest.Untraced untraced) {
+    return "%s from %s%s: %s"
+        .formatted(
+            untraced.firstPart(),
+            untraced.maker(),
+            untraced.parts() > 1 ? ", and %,d more".formatted(untraced.parts() - 1) : "",
+            untraced.why());
+  }
+
+  private static String line(Digest.DeclaredValue declared) {
+    return "%s is %s for %s%s"
+        .formatted(
+            declared.topic(),
+            declared.value(),
+            Screen.count(declared.parts(), "part"),
+            declared.isNew() ? ", which is new" : "");
   }
 
   private static String line(Change change) {

@@ -1,13 +1,9 @@
 package org.peerlog.cli.monitor;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.peerlog.peer.config.TextFiles;
 
 /** Migrates a state of format 1, whose rows have no reasons, and name a supplier only in words. */
 final class FirstStateFormat {
@@ -35,17 +31,6 @@ final class FirstStateFormat {
             .set("row", row);
         open.putArray("former_products");
       }
-    }
-  }
-
-  /** Takes the versions from the last run's record, if it left one. */
-  static void addVersions(ObjectNode reported, Path record) throws JsonProcessingException {
-    ObjectNode versions = reported.putObject("versions");
-    if (Files.exists(record)) {
-      MonitorJson.MAPPER
-          .readTree(TextFiles.read(record))
-          .path("versions")
-          .forEachEntry((member, version) -> versions.putArray(member).add(version));
     }
   }
 

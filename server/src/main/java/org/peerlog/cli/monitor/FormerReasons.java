@@ -1,6 +1,7 @@
 package org.peerlog.cli.monitor;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -25,8 +26,7 @@ final class FormerReasons {
   private FormerReasons() {}
 
   /** A finding for which the members no longer keep the versions is left without. */
-  static Reported addTo(StateFolder folder, FormerBills.Asker asker)
-      throws IOException, InterruptedException {
+  static Reported addTo(StateFolder folder, Asker asker) throws IOException {
     Reported reported = folder.reported();
     long latest =
         reported.open().stream()
@@ -36,7 +36,7 @@ final class FormerReasons {
             .orElse(0);
     long lastRun = folder.nextNumber() - 1;
     for (long run = lastRun; latest > 0 && run > 0; run--) {
-      if (folder.recordOf(run) instanceof JsonNode record
+      if (folder.headOfRecord(run) instanceof JsonNode record
           && record.path("status").asText().equals("complete")) {
         // After a later complete audit, such findings are out of sight, and it has no row for them.
         return run > latest ? reported : addTo(reported, repeat(record, asker), run, lastRun);
@@ -45,8 +45,8 @@ final class FormerReasons {
     return reported;
   }
 
-  private static Map<List<String>, PortfolioRow> repeat(JsonNode record, FormerBills.Asker asker)
-      throws IOException, InterruptedException {
+  private static Map<FindingRow.Key, FindingRow> repeat(JsonNode record, Asker asker)
+      throws IOException {
     Map<String, Long> versions = new HashMap<>();
     record
         .path("versions")
@@ -64,29 +64,41 @@ final class FormerReasons {
     if (answer.outcome() instanceof Outcome.Busy) {
       var _ = Verdicts.require(answer.outcome()); // The next run may do better.
     }
-    return Comparison.byKey(PortfolioRow.settledIn(answer));
+    return FindingRow.onePerKey(FindingRow.settledIn(answer)).stream()
+        .collect(toMap(FindingRow::key, row -> row));
   }
 
   private static Reported addTo(
-      Reported reported, Map<List<String>, PortfolioRow> then, long run, long lastRun) {
+      Reported reported, Map<FindingRow.Key, FindingRow> then, long run, long lastRun) {
     List<Open> open =
         reported.open().stream()
             .map(each -> withReasons(each, then.get(each.row().key()), run, lastRun))
             .toList();
-    return new Reported(open, reported.expiring(), reported.outOfReach(), reported.versions());
+    return new Reported(
+        open,
+        reported.expiring(),
+        reported.outOfReach(),
+        reported.audits(),
+        reported.compared(),
+        reported.values());
   }
 
-  private static Open withReasons(Open open, @Nullable PortfolioRow then, long run, long lastRun) {
-    PortfolioRow row = open.row();
+  private static Open withReasons(Open open, @Nullable FindingRow then, long run, long lastRun) {
+    FindingRow row = open.row();
     if (row.reasons().isEmpty()
         && then != null
         && (run == lastRun
             || (then.status().equals(row.status())
                 && Set.copyOf(then.products()).containsAll(row.products())))) {
-      return new Open(row.with(then.reasons()), run, then.doubts().isEmpty() ? 0 : run, List.of());
+      return new Open(
+          row.with(then.reasons()),
+          run,
+          then.doubts().isEmpty() ? 0 : run,
+          List.of(),
+          Reported.Unasked.NONE);
     }
     // An incomplete audit may have found it since, inside a part whose bill was back for a night.
     boolean mayBeLater = open.seen() > run;
-    return mayBeLater ? new Open(row, run - 1, open.unknownSince(), open.formerProducts()) : open;
+    return mayBeLater ? open.with(row, run - 1) : open;
   }
 }

@@ -1,24 +1,28 @@
 package org.peerlog.cli.monitor;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static org.peerlog.cli.monitor.FindingRow.RECALLS;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
 import org.peerlog.cli.monitor.Digest.Absence;
+import org.peerlog.cli.monitor.Digest.NotAsked;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Verdicts;
@@ -28,32 +32,46 @@ import org.peerlog.client.Query;
 import org.peerlog.client.RefusedException;
 import org.peerlog.client.Verdict;
 
-/** One run: it audits all products, makes a digest whatever happens, and sends those that wait. */
+/**
+ * One run: it audits all products, makes a digest whatever happens, and sends those that wait.
+ *
+ * <p>Invariant: each question is answered in full, or the digest says what was missing.
+ */
 public final class Monitor {
+  private static final String TRACES = "recalls and screens";
+
   private final PeerClient peer;
   private final int withinDays;
-  private final Duration deadline;
   private final StateFolder folder;
-  private final Alerts alerts;
-  private final Set<String> auditedAlone = new HashSet<>();
-
-  /** The keys of the open findings whose parts pass in those products. */
-  private final Set<List<String>> passing = new HashSet<>();
+  private final Questions questions;
 
   // What the run has come to.
   private Comparison comparison;
+  private final DeclaredValues values;
   private @Nullable Verdict verdict;
   private @Nullable Failure failure;
+  private Duration walk = Duration.ZERO;
   private String record = "";
+  private final List<String> otherRecords = new ArrayList<>();
+  private final Set<NotAsked> notAsked = new LinkedHashSet<>();
+  private List<Digest.Untraced> notTraced = List.of();
   private List<HeldUpProduct> heldUp = List.of();
+
+  /** By member that could not answer, the first reason. */
+  private final Map<String, String> missing = new TreeMap<>();
+
+  private interface Step {
+    void take() throws IOException;
+  }
 
   private Monitor(PeerClient peer, int withinDays, Duration deadline, StateFolder folder) {
     this.peer = peer;
     this.withinDays = withinDays;
-    this.deadline = deadline;
     this.folder = folder;
-    this.alerts = new Alerts(folder.alerts(), folder.nextNumber());
+    this.questions =
+        new Questions(peer, deadline, Runtime.getRuntime().maxMemory(), folder.reported());
     this.comparison = new Comparison(folder.reported(), folder.nextNumber());
+    this.values = new DeclaredValues(folder.reported().values());
   }
 
   /** Returns the exit code. */
@@ -68,16 +86,18 @@ public final class Monitor {
   private int run(Delivery delivery) throws IOException, InterruptedException {
     try {
       audit();
-      findHeldUp();
     } catch (IOException | Failure e) {
       failure = Failure.of(e);
       if (folder.nextNumber() == 1 && failure.exitCode() == Exit.BAD_INPUT) {
         throw failure; // Or a misspelt peer would have the folder for good.
       }
     }
+    if (verdict instanceof Verdict reached) {
+      askTheRest(reached);
+    }
     String time = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
-    Reported after = comparison.after(time, this::hasAnswered);
-    folder.commit(digest(time, after), after, alerts.all());
+    Reported after = comparison.after(outOfReach(time), values.keys());
+    folder.commit(digest(time, after), after);
     folder.sendAll(delivery);
     if (failure != null) {
       throw failure;
@@ -85,109 +105,186 @@ public final class Monitor {
     return after.outOfReach().isEmpty() ? Exit.OK : Exit.INCOMPLETE;
   }
 
-  private void audit() throws IOException, InterruptedException {
-    comparison = new Comparison(FormerReasons.addTo(folder, this::ask), folder.nextNumber());
-    Query portfolio = Query.ofForm("portfolio").signed();
-    Answer today = ask(portfolio);
-    Verdict reached = Verdicts.require(today.outcome());
-    List<PortfolioRow> rows = PortfolioRow.settledIn(today);
-    record = folder.keep(AuditRecord.of(peer.peer(), portfolio, today)).toString();
-    verdict = reached;
-    Set<List<String>> formerAssemblies;
-    try {
-      List<PortfolioRow> unknown = comparison.withUnknownPast(rows);
-      formerAssemblies =
-          unknown.isEmpty()
-              ? Set.of()
-              : new FormerBills(folder.reported().versions(), folder.lastDay(), this::ask)
-                  .among(unknown);
-    } catch (IOException | Failure e) {
-      comparison.addOnlyFindings(rows, reached);
-      throw e;
-    }
-    comparison.addPortfolio(rows, reached, formerAssemblies, row -> passes(row, reached));
-    Answer ahead =
-        ask(Query.ofForm("portfolio-expiring").with("days", withinDays).repeating(reached));
-    comparison.addExpiring(
-        PortfolioRow.settledIn(ahead), Verdicts.require(ahead.outcome()).missing());
-    trace(reached);
+  private void audit() throws IOException {
+    comparison = new Comparison(FormerReasons.addTo(folder, questions), folder.nextNumber());
+    List<FindingRow> rows = FindingRow.onePerKey(askPortfolio());
+    questions.keep(rows.size());
+    Verdict reached = requireNonNull(verdict);
+    comparison.addPortfolio(rows, reached, formerBills(reached), questions);
   }
 
-  /** Asks for the recalls, and screens each restricted topic, if the peer has those forms. */
-  private void trace(Verdict reached) throws IOException, InterruptedException {
-    if (!peer.get("/forms").findValuesAsText("name").containsAll(List.of("recalls", "screen"))) {
+  private FormerBills formerBills(Verdict reached) {
+    return new FormerBills(
+        questions,
+        peer::members,
+        reached,
+        folder.nextNumber(),
+        each ->
+            notAsked.add(new NotAsked("earlier bills", each.peer() + " (" + each.reason() + ")")));
+  }
+
+  private List<FindingRow> askPortfolio() throws IOException {
+    Query portfolio = Query.ofForm("portfolio").signed();
+    Answer today = questions.ask(portfolio);
+    var _ = Verdicts.require(today.outcome());
+    walk = questions.lastWalk();
+    record = folder.keep(AuditRecord.of(peer.peer(), portfolio, today)).toString();
+    List<FindingRow> rows = FindingRow.settledIn(today);
+    verdict = noteMissing(today);
+    return rows;
+  }
+
+  private void askTheRest(Verdict reached) {
+    Map<String, Step> steps = new LinkedHashMap<>();
+    attempt(TRACES, () -> addTraces(reached, steps));
+    steps.put("what is about to expire", () -> lookAhead(reached));
+    if (!reached.isComplete()) {
+      steps.put("which products are held up", () -> findHeldUp(reached));
+    }
+    if (missing.containsValue("unreachable")) {
+      questions.shareOneDeadline(steps.size(), walk);
+    }
+    steps.forEach(this::attempt);
+  }
+
+  /** One question's failure withholds no other's answer, unless each would wait to be served. */
+  private void attempt(String question, Step step) {
+    try {
+      if (failure != null && failure.exitCode() == Exit.BUSY) {
+        throw failure;
+      }
+      step.take();
+    } catch (IOException | Failure e) {
+      Failure its = Failure.of(e);
+      failure = failure == null ? its : failure;
+      notAsked.add(new NotAsked(question, String.valueOf(its.getMessage())));
+    }
+  }
+
+  private void lookAhead(Verdict reached) throws IOException {
+    Answer ahead =
+        questions.ask(
+            Query.ofForm("portfolio-expiring").with("days", withinDays).repeating(reached),
+            (columns, row) -> new AuditedPart(columns, row).isGoodOrChanges());
+    boolean isComplete = noteMissing(ahead).isComplete();
+    comparison.expiries().add(FindingRow.settledIn(ahead), isComplete);
+  }
+
+  /** Adds the steps that ask for the recalls, and screen each restricted topic. */
+  private void addTraces(Verdict reached, Map<String, Step> steps) throws IOException {
+    if (!peer.get("/forms").findValuesAsText("name").containsAll(List.of(RECALLS, "screen"))) {
+      notAsked.add(new NotAsked(TRACES, "its node lacks those forms; see saved-queries.json"));
       return;
     }
     Answer restricted;
     try {
-      restricted = ask(Query.of("?- restricts(Topic, _, _) order by Topic.").repeating(reached));
+      restricted = questions.ask(Query.of("?- restricts(Topic, _, _) order by Topic."));
     } catch (RefusedException e) {
-      if (e.code().equals("invalid")) {
-        return; // Its standard rules are older, which its status says.
+      if (!e.code().equals("invalid")) {
+        throw e;
       }
-      throw e;
+      notAsked.add(new NotAsked(TRACES, "your rules are too old; run `peerlog rules upgrade`"));
+      return;
     }
-    List<String> topics = restricted.rows().stream().map(row -> row.getFirst().toString()).toList();
-    if (noteMissing(restricted).isComplete()) {
-      alerts.keepOnly(topics);
+    Map<String, String> topics = new LinkedHashMap<>();
+    for (List<Object> row : restricted.rows()) {
+      String topic = row.getFirst().toString();
+      topics.putIfAbsent(FindingRow.screenOf(topic), topic);
     }
-    trace(Query.ofForm("recalls"), reached, alerts::addRecalls);
-    for (String topic : topics) {
-      trace(
-          Query.ofForm("screen").with("topic", topic),
-          reached,
-          answer -> alerts.addScreen(topic, answer));
+    if (noteMissing(restricted).isComplete() && reached.isComplete()) {
+      comparison.keepScreens(topics.keySet());
+      values.keepScreens(topics.keySet());
     }
+    steps.put(RECALLS, () -> askRecalls(reached));
+    topics.values().forEach(topic -> steps.put("screen " + topic, () -> screen(topic, reached)));
   }
 
-  private void trace(Query form, Verdict reached, Predicate<Answer> tells)
-      throws IOException, InterruptedException {
-    Query query = form.repeating(reached).signed();
-    Answer answer = ask(query);
-    var _ = noteMissing(answer);
-    if (tells.test(answer)) {
-      var _ = folder.keep(AuditRecord.of(peer.peer(), query, answer));
-    }
+  private void askRecalls(Verdict reached) throws IOException {
+    Traced recalls = trace(Query.ofForm(RECALLS), TraceRows::ofRecalls, reached);
+    notTraced =
+        comparison
+            .unknownToRecallsAlone(recalls.rows)
+            .collect(groupingBy(row -> row.maker() + "\n" + row.gap(), TreeMap::new, toList()))
+            .values()
+            .stream()
+            .map(Digest.Untraced::of)
+            .toList();
+    comparison.addTrace(
+        RECALLS,
+        recalls.rows,
+        recalls.verdict.isComplete(),
+        reached,
+        formerBills(reached),
+        questions);
+  }
+
+  private void screen(String topic, Verdict reached) throws IOException {
+    Query query = Query.ofForm("screen").with("topic", topic);
+    Traced screen = trace(query, answer -> TraceRows.ofScreen(topic, answer), reached);
+    values.add(topic, screen.verdict);
+    comparison.addTrace(
+        FindingRow.screenOf(topic),
+        screen.rows,
+        screen.verdict.isComplete(),
+        reached,
+        formerBills(reached),
+        questions);
+  }
+
+  private record Traced(List<FindingRow> rows, Verdict verdict) {}
+
+  /**
+   * Asks at the latest versions, so that the record is of the present. But only the portfolio can
+   * tell whether an unread part has lost its bill, so then both must be of the same versions.
+   */
+  private Traced trace(Query form, Function<Answer, List<FindingRow>> reader, Verdict reached)
+      throws IOException {
+    Traced latest = askAndKeep(form.signed(), reader);
+    boolean isLater =
+        latest.verdict.versions().entrySet().stream()
+            .anyMatch(
+                read ->
+                    !read.getValue()
+                        .equals(reached.versions().getOrDefault(read.getKey(), read.getValue())));
+    Traced traced =
+        isLater && reached.isComplete() && latest.rows.stream().anyMatch(FindingRow::isUnread)
+            ? askAndKeep(form.repeating(reached).signed(), reader)
+            : latest;
+    questions.keep(traced.rows.size());
+    return traced;
+  }
+
+  private Traced askAndKeep(Query query, Function<Answer, List<FindingRow>> reader)
+      throws IOException {
+    Answer answer = questions.ask(query);
+    Verdict its = noteMissing(answer);
+    otherRecords.add(folder.keep(AuditRecord.of(peer.peer(), query, answer)).toString());
+    return new Traced(reader.apply(answer), its);
   }
 
   private Verdict noteMissing(Answer answer) {
     Verdict its = Verdicts.require(answer.outcome());
-    comparison.addMissing(its.missing().stream().filter(each -> !Alerts.isTooOld(each)).toList());
+    its.missing().forEach(each -> missing.putIfAbsent(each.peer(), each.reason()));
     return its;
   }
 
   /** Only an incomplete portfolio leaves open which products have their whole result. */
-  private void findHeldUp() throws IOException, InterruptedException {
-    if (verdict instanceof Verdict reached && !reached.isComplete()) {
-      try {
-        heldUp = HeldUpProduct.in(ask(Query.ofForm("products").repeating(reached)));
-      } catch (RefusedException _) {
-        // An earlier release lacks that form. The digest still names who is out of reach.
-      }
-    }
+  private void findHeldUp(Verdict reached) throws IOException {
+    Answer products = questions.ask(Query.ofForm("products").repeating(reached));
+    var _ = Verdicts.require(products.outcome());
+    heldUp = HeldUpProduct.in(products);
   }
 
-  /** Whether the part passes in the audit of the first product that had it. */
-  private boolean passes(PortfolioRow row, Verdict reached)
-      throws IOException, InterruptedException {
-    String product = row.products().getFirst();
-    if (!passing.contains(row.key()) && auditedAlone.add(product)) {
-      Set<List<String>> wanted =
-          folder.reported().open().stream().map(each -> each.row().key()).collect(toSet());
-      Answer audit = ask(Query.ofForm("upstream").with("part", product).repeating(reached));
-      int result = audit.columns().indexOf("Result");
-      audit.rows().stream()
-          .filter(each -> result >= 0 && each.get(result).equals("pass"))
-          .map(each -> List.of(each.get(0).toString(), each.get(1).toString(), ""))
-          .filter(wanted::contains)
-          .forEach(passing::add);
-    }
-    return passing.contains(row.key());
-  }
-
-  private Answer ask(Query query) throws IOException {
-    PatientAsker asker = within -> peer.ask(query.within(within), Verdicts::reportWaiting);
-    return asker.ask(deadline);
+  /** A member that is not named as missing may be behind one that is, and still down. */
+  private List<Absence> outOfReach(String time) {
+    Map<String, Absence> absent = new TreeMap<>();
+    folder.reported().outOfReach().forEach(each -> absent.put(each.peer(), each));
+    absent.keySet().removeIf(member -> !missing.containsKey(member) && hasAnswered(member));
+    missing.forEach(
+        (member, reason) ->
+            absent.compute(
+                member, (_, old) -> new Absence(member, reason, old == null ? time : old.since())));
+    return List.copyOf(absent.values());
   }
 
   private boolean hasAnswered(String member) {
@@ -197,7 +294,9 @@ public final class Monitor {
   }
 
   private Digest digest(String time, Reported after) {
-    long findings = after.open().stream().filter(each -> each.row().isFinding()).count();
+    List<FindingRow> told =
+        after.open().stream().map(Reported.Open::row).filter(FindingRow::isTold).toList();
+    long findings = told.stream().filter(FindingRow::isFinding).count();
     List<String> absent = after.outOfReach().stream().map(Absence::peer).toList();
     Map<String, String> writtenAt = new TreeMap<>();
     if (verdict != null) {
@@ -213,15 +312,17 @@ public final class Monitor {
             : failure == null && absent.isEmpty() ? "complete" : "incomplete",
         failure == null ? "" : String.valueOf(failure.getMessage()),
         record,
-        findings + alerts.findings(),
-        after.open().size() - findings,
+        otherRecords,
+        findings,
+        told.size() - findings,
         after.expiring().size(),
         withinDays,
-        Stream.concat(alerts.changes().stream(), comparison.changes().stream())
-            .sorted(Comparator.comparing(Digest.Change::kind))
-            .toList(),
+        comparison.changes(),
         comparison.hidden(),
         after.outOfReach(),
+        List.copyOf(notAsked),
+        notTraced,
+        values.found(),
         heldUp,
         folder.reported().outOfReach().stream()
             .map(Absence::peer)

@@ -20,10 +20,23 @@ interface PatientAsker {
     Answer first = askWithin(deadline);
     boolean lackedTime =
         first.outcome() instanceof Outcome.Busy
-            || (first.outcome() instanceof Outcome.Incomplete(var verdict)
-                && verdict.missing().stream().anyMatch(each -> each.reason().equals("deadline"))
-                && verdict.missing().stream()
-                    .noneMatch(each -> each.reason().equals("unreachable")));
+            || (lacks(first, "deadline") && !lacks(first, "unreachable"));
     return lackedTime ? askWithin(deadline.multipliedBy(LONGER)) : first;
+  }
+
+  /** Tries a share of the deadline first, and all of it if a member in reach needs more time. */
+  default Answer ask(Duration share, Duration deadline) throws IOException {
+    if (share.compareTo(deadline) < 0) {
+      Answer brief = askWithin(share);
+      if (!(brief.outcome() instanceof Outcome.Busy) && !lacks(brief, "deadline")) {
+        return brief;
+      }
+    }
+    return ask(deadline);
+  }
+
+  static boolean lacks(Answer answer, String reason) {
+    return answer.outcome() instanceof Outcome.Incomplete(var verdict)
+        && verdict.missing().stream().anyMatch(each -> each.reason().equals(reason));
   }
 }

@@ -2,25 +2,74 @@ package org.peerlog.cli.monitor;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * What a reader of all the digests so far believes. Each digest is a difference between two.
+ * What a reader of all the digests so far believes. Each digest is a difference between two. Runs
+ * are known by their digests' numbers.
  *
- * @param versions by member, those that the last complete audit and any later ones read
+ * @param audits oldest first: those since each form was {@code compared}, and those that are {@link
+ *     Unasked}
+ * @param compared by form, the last run that compared all its rows
+ * @param values by screen, the keys of the declared values
  */
 record Reported(
     List<Open> open,
-    List<PortfolioRow> expiring,
+    List<FindingRow> expiring,
     List<Digest.Absence> outOfReach,
-    Map<String, List<Long>> versions) {
-  static final Reported NOTHING = new Reported(List.of(), List.of(), List.of(), Map.of());
+    List<PastAudit> audits,
+    Map<String, Long> compared,
+    Map<String, List<String>> values) {
+  static final Reported NOTHING =
+      new Reported(List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of());
 
   /**
-   * A finding, accepted or not. Runs are known by their digests' numbers.
+   * A finding, accepted or not.
    *
    * @param seen a run that saw all its uses. A bill that was lost later may hide some.
    * @param unknownSince the run in which the part's contents went out of sight, or 0
    * @param formerProducts those that the part has left since then
    */
-  record Open(PortfolioRow row, long seen, long unknownSince, List<String> formerProducts) {}
+  record Open(
+      FindingRow row, long seen, long unknownSince, List<String> formerProducts, Unasked unasked) {
+    Open {
+      formerProducts = List.copyOf(formerProducts);
+      unasked = unasked.products().isEmpty() ? Unasked.NONE : unasked;
+    }
+
+    Open with(FindingRow row, long seen) {
+      return new Open(row, seen, unknownSince, formerProducts, unasked);
+    }
+
+    Open with(Unasked unasked) {
+      return new Open(row, seen, unknownSince, formerProducts, unasked);
+    }
+  }
+
+  /**
+   * The products that have gained a part with unknown contents, and may have had its number with a
+   * bill in the audits of some runs. Until {@link FormerBills} has said, that bill counts as lost.
+   */
+  record Unasked(List<String> products, long firstRun, long lastRun) {
+    static final Unasked NONE = new Unasked(List.of(), 0, 0);
+
+    Unasked and(List<String> more, long first, long last) {
+      if (more.isEmpty()) {
+        return this;
+      }
+      return products.isEmpty()
+          ? new Unasked(more, first, last)
+          : new Unasked(
+              Stream.concat(products.stream(), more.stream()).distinct().toList(), firstRun, last);
+    }
+
+    boolean covers(PastAudit audit) {
+      return firstRun <= audit.run() && audit.run() <= lastRun;
+    }
+  }
+
+  /**
+   * @param day its {@code today}, since a maker's rules may end a bill by the date; or empty
+   */
+  record PastAudit(long run, Map<String, Long> versions, String day) {}
 }

@@ -3,16 +3,18 @@ package org.peerlog.cli.monitor;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,19 +33,16 @@ import org.peerlog.peer.file.Durable;
  * its number only after that, so one that the state does not know shows that the state is old.
  */
 final class StateFolder implements Closeable {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final List<String> FOR_DELIVERY = List.of("id", "subject", "text");
 
   /**
    * @param made the number of the last digest
    * @param sent the number of the last that was delivered, as were all before it
    */
-  record State(
-      int format,
-      String peer,
-      long made,
-      long sent,
-      Reported reported,
-      List<Alerts.Alert> alerts) {}
+  record State(int format, String peer, long made, long sent, Reported reported) {}
+
+  record DigestFile(@JsonUnwrapped Digest digest, String subject, String text) {}
 
   private final Path root;
   private final FileChannel lock;
@@ -78,22 +77,14 @@ final class StateFolder implements Closeable {
           || Files.exists(numbered(root, "digests", 1))) {
         throw Failure.badInput(file + " is missing; " + advice);
       }
-      return new State(FORMAT, peer, 0, 0, Reported.NOTHING, List.of());
+      return new State(FORMAT, peer, 0, 0, Reported.NOTHING);
     }
     State state;
     try {
-      JsonNode json = MonitorJson.readLarge(file);
-      if (json instanceof ObjectNode object && json.path("format").asInt() == 1) {
-        FirstStateFormat.migrate(object);
-      }
-      if (json.path("reported") instanceof ObjectNode reported && !reported.has("versions")) {
-        FirstStateFormat.addVersions(
-            reported, numbered(root, "records", json.path("made").asLong()));
-      }
-      if (json instanceof ObjectNode object && !object.has("alerts")) {
-        object.putArray("alerts");
-      }
-      state = MonitorJson.MAPPER.treeToValue(json, State.class);
+      state =
+          MonitorJson.fieldsOf(file, "format"::equals).path("format").asInt() == FORMAT
+              ? MonitorJson.read(file, State.class)
+              : migrated(root, MonitorJson.readLarge(file));
     } catch (JsonProcessingException _) {
       state = null;
     } catch (IOException e) {
@@ -107,6 +98,23 @@ final class StateFolder implements Closeable {
           "%s is the monitor of %s; give %s a folder of its own".formatted(root, state.peer, peer));
     }
     return state;
+  }
+
+  private static @Nullable State migrated(Path root, JsonNode json) throws IOException {
+    if (!(json instanceof ObjectNode state)) {
+      return null;
+    }
+    if (state.path("format").asInt() == 1) {
+      FirstStateFormat.migrate(state);
+    }
+    if (state.path("format").asInt() == 2) {
+      JsonNode record = null;
+      for (long run = state.path("made").asLong(); record == null && run > 0; run--) {
+        record = headOfRecord(root, run);
+      }
+      SecondStateFormat.migrate(state, requireNonNullElse(record, MissingNode.getInstance()));
+    }
+    return MonitorJson.MAPPER.treeToValue(state, State.class);
   }
 
   private void refuseAnOldState() throws IOException {
@@ -141,27 +149,18 @@ final class StateFolder implements Closeable {
     return state.reported;
   }
 
-  List<Alerts.Alert> alerts() {
-    return state.alerts;
-  }
-
   long nextNumber() {
     return state.made + 1;
   }
 
-  /** The value of {@code today} in the last audit that was reported. Null if no record is left. */
-  @Nullable LocalDate lastDay() throws IOException {
-    for (long number = state.made; number > 0; number--) {
-      if (recordOf(number) instanceof JsonNode record) {
-        return LocalDate.parse(record.path("today").asText());
-      }
-    }
-    return null;
+  /** All of that run's record of the portfolio but its rows. Null if it left none. */
+  @Nullable JsonNode headOfRecord(long digest) throws IOException {
+    return headOfRecord(root, digest);
   }
 
-  @Nullable JsonNode recordOf(long digest) throws IOException {
+  private static @Nullable JsonNode headOfRecord(Path root, long digest) throws IOException {
     Path record = numbered(root, "records", digest);
-    return Files.exists(record) ? MonitorJson.readLarge(record) : null;
+    return Files.exists(record) ? MonitorJson.fieldsOf(record, name -> !name.equals("rows")) : null;
   }
 
   /** Keeps the record for the next digest, and returns its file. */
@@ -177,12 +176,16 @@ final class StateFolder implements Closeable {
     return file;
   }
 
-  void commit(Digest digest, Reported reported, List<Alerts.Alert> alerts) throws IOException {
-    ObjectNode json = MonitorJson.MAPPER.valueToTree(digest);
-    json.put("subject", DigestText.subject(digest)).put("text", DigestText.of(digest));
+  void commit(Digest digest, Reported reported) throws IOException {
+    var whole = new DigestFile(digest, DigestText.subject(digest), DigestText.of(digest));
     saveFirstState();
-    TextFiles.replace(draftOf(nextNumber()), json.toPrettyString() + "\n");
-    save(new State(FORMAT, state.peer, nextNumber(), state.sent, reported, alerts));
+    TextFiles.replace(
+        draftOf(nextNumber()),
+        out -> {
+          MonitorJson.MAPPER.writerWithDefaultPrettyPrinter().writeValue(out, whole);
+          out.write('\n');
+        });
+    save(new State(FORMAT, state.peer, nextNumber(), state.sent, reported));
     numberLastDigest();
   }
 
@@ -191,14 +194,14 @@ final class StateFolder implements Closeable {
     while (state.sent < state.made) {
       Path file = numbered(root, "digests", state.sent + 1);
       try {
-        delivery.send(MonitorJson.MAPPER.readTree(TextFiles.read(file)), file);
+        delivery.send(MonitorJson.fieldsOf(file, FOR_DELIVERY::contains), file);
       } catch (IOException e) {
         throw new Failure(
             Exit.FAILED,
             "%s was not delivered: %s. The next run sends it, and any after it"
                 .formatted(file, e.getMessage()));
       }
-      save(new State(FORMAT, state.peer, state.made, state.sent + 1, state.reported, state.alerts));
+      save(new State(FORMAT, state.peer, state.made, state.sent + 1, state.reported));
     }
   }
 

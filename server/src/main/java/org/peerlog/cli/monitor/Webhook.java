@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -30,6 +31,7 @@ final class Webhook implements Delivery {
 
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int LEAST_SECRET_BYTES = 24;
+  private static final int CHUNK_BYTES = 1 << 16;
 
   private final URI address;
   private final SecretKeySpec key;
@@ -73,15 +75,14 @@ final class Webhook implements Delivery {
   public void send(JsonNode digest, Path file) throws IOException, InterruptedException {
     String id = digest.path("id").asText();
     String time = String.valueOf(Instant.now().getEpochSecond());
-    String body = digest.toString();
     HttpRequest request =
         HttpRequest.newBuilder(address)
             .timeout(PATIENCE)
             .header("Content-Type", "application/json")
             .header("webhook-id", id)
             .header("webhook-timestamp", time)
-            .header("webhook-signature", "v1," + sign(id + "." + time + "." + body))
-            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .header("webhook-signature", "v1," + sign(id + "." + time + ".", file))
+            .POST(HttpRequest.BodyPublishers.ofFile(file))
             .build();
     int status = post(request);
     if (status / 100 != 2) {
@@ -105,11 +106,15 @@ final class Webhook implements Delivery {
     }
   }
 
-  private String sign(String content) {
-    try {
+  private String sign(String prefix, Path body) throws IOException {
+    try (InputStream in = Files.newInputStream(body)) {
       Mac mac = Mac.getInstance(key.getAlgorithm());
       mac.init(key);
-      return Base64.getEncoder().encodeToString(mac.doFinal(content.getBytes(UTF_8)));
+      mac.update(prefix.getBytes(UTF_8));
+      for (byte[] chunk; (chunk = in.readNBytes(CHUNK_BYTES)).length > 0; ) {
+        mac.update(chunk);
+      }
+      return Base64.getEncoder().encodeToString(mac.doFinal());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has HMAC with SHA-256", e);
     }

@@ -35,6 +35,9 @@ public final class TraceRules {
   /** The basis of every part whose maker's rules lack the tables. */
   public static final String NOT_UPGRADED = "not upgraded";
 
+  /** The note of such a peer's parts, whose bills are followed but not accounted for. */
+  public static final String MUST_UPGRADE = "its maker must run `peerlog rules upgrade`";
+
   /** The peer's own relations that each exported one shows. */
   static final Map<String, List<String>> SHOWN =
       Map.of(

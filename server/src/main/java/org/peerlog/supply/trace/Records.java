@@ -37,7 +37,7 @@ final class Records {
   /** Why a part may contain something that the bills do not show. */
   enum Gap {
     UNREAD("its maker could not be read"),
-    NOT_UPGRADED("its maker must run `peerlog rules upgrade`"),
+    NOT_UPGRADED(TraceRules.MUST_UPGRADE),
     NO_BILL("no bill of materials, and not listed as raw"),
     OUTDATED("its bill has changed, and has not been loaded since"),
     LOOP("its bill leads only round a loop, and to nothing raw"),

@@ -388,7 +388,7 @@ class MonitorTest {
     try (exchange;
         var http = HttpClient.newHttpClient()) {
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-      if (body.contains("monitored_part")) {
+      if (body.contains("upstream")) {
         exchange.sendResponseHeaders(500, -1);
         return;
       }
@@ -410,10 +410,7 @@ class MonitorTest {
   void aStateWithoutVersionsTakesThemFromItsLastRecord() throws IOException {
     acmeHas(OWN_PANEL);
     monitor().expect(0);
-    Path file = folder.resolve("state.json");
-    JsonNode state = MonitorJson.MAPPER.readTree(file.toFile());
-    state.withObjectProperty("reported").remove("versions");
-    Files.writeString(file, state.toString());
+    Files.writeString(folder.resolve("state.json"), asSecondFormatWithoutVersions().toString());
     acmeHas(BOUGHT_PANEL);
     assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
   }
@@ -564,8 +561,23 @@ class MonitorTest {
     assertThat(digest.path("text").asText()).contains("1 resolved");
   }
 
-  private void leaveAsFirstFormat(boolean wasComplete) throws IOException {
+  private ObjectNode asSecondFormatWithoutVersions() throws IOException {
     var state = (ObjectNode) MonitorJson.MAPPER.readTree(folder.resolve("state.json").toFile());
+    var reported = state.withObjectProperty("reported").remove(List.of("audits", "values"));
+    var open = MonitorJson.MAPPER.createArrayNode();
+    for (var each : reported.path("open")) {
+      var row = (ObjectNode) each.path("row");
+      if (row.remove("form").asText().isEmpty()) {
+        row.remove(List.of("gap")).set("supplier", row.remove("about"));
+        open.add(((ObjectNode) each).remove(List.of("unasked")));
+      }
+    }
+    reported.set("open", open);
+    return state.put("format", 2);
+  }
+
+  private void leaveAsFirstFormat(boolean wasComplete) throws IOException {
+    ObjectNode state = asSecondFormatWithoutVersions();
     var earlier = MonitorJson.MAPPER.createObjectNode();
     var open = earlier.putArray("open");
     for (var each : state.at("/reported/open")) {
