@@ -1,17 +1,19 @@
 # B3129: one expired site certificate at a large supplier silences the monitor
 
-- Status: open
+- Status: mended
 - Promises: P185, P112
-- Tests: size/one_expired_site_certificate_silences_the_monitor.py
-- Kind: crash
-- Symptom: One expired site certificate at a large supplier silences the monitor.
+- Tests: size/one_expired_site_certificate_silences_the_monitor.py, MonitoredTracesTest
 
 ## How it showed
 
-An independent test at the system's limits found it at 55954b78. The cause and the suggested fix come from reading the code.
+An independent test at the system's limits found it at 55954b78. The cause comes from reading the code.
 
 - **Steps:** A supplier of a million parts lets its site certificate run out. Run `peerlog monitor` with the heap that a machine of 4 GiB gives it.
 - **Seen:** At full size the node answers, with 1.1 million rows, and `peerlog audit --all` prints them. The monitor runs for 391 s, and ends with "this command ran out of memory", with no digest of any kind. monitor.md gives 500 MiB for 100,000 findings, but the number of findings is the supplier's doing, and changes overnight.
 - **Cause:** `Monitor.audit` holds whole answers, and the state and the digest are then made as JSON trees and as one string. `MemoryAlarm` halts the process, so the path that sends a digest after a failure never runs.
-- **Fix:** Stream the state and the digest. At least, write a small "failed" digest before the work, and replace it afterwards.
 - **How often:** 1 of 1 at full size; 2 of 2 runs of the case.
+
+## Fix
+
+Answers keep each text once, and the look ahead drops the rows of today's findings as they come. The record, the state and the digest are streamed, and so is a webhook's post. `Questions` counts rows against the heap, so an answer that is too large is a failure that the digest tells of.
+FIGURES

@@ -1,11 +1,8 @@
 # B3420: the monitor resolves a revoked part when its assembly is bought from a non-member
 
-- Status: open
+- Status: mended
 - Promises: P377, P112
-- Tests: clients/brokers_assembly_resolves_what_is_in_it.py
-- Kind: false-pass
-- Symptom: If you, or a supplier, begin to buy a member's assembly from a non-member, such as a broker, the digest says that every finding inside it is resolved, though its contents have only gone out of sight.
-- Workaround: Give the bought assembly its bill, and do not believe a `resolved` in a digest that also has a new part of a non-member.
+- Tests: clients/brokers_assembly_resolves_what_is_in_it.py, MonitorTest, RandomNightsTest
 
 ## How it showed
 
@@ -20,6 +17,6 @@ A non-member's part has its buyer as `maker`. `FormerBills.among` groups the row
 
 By the code, it is the same if a member leaves and its customers list it in `outside`, or if the number was already bought from that non-member for another product, since its row is then not new.
 
-## A possible fix
+## Fix
 
-Ask whether the number had a bill at any maker that the row's products reached at those versions, as in `source(Product, Part, Maker), component@Maker(Part, _, _, _, _)`. Do so also when a known row gains a product. Reached parts are no guesses, so this can mend B3421 too.
+`FormerBills` repeats the earlier audits of each product that has gained a part with unknown contents, and looks for that number with a bill, at any maker. It does so also if the part's row is not new. That costs an audit for each such product that has a finding.

@@ -1,11 +1,8 @@
 # B3421: the monitor gets its own company denied for guessing
 
-- Status: open
+- Status: mended
 - Promises: P344, P112, P377
-- Tests: clients/monitor_is_taken_for_guessing.py
-- Kind: operations
-- Symptom: If a supplier adds over 5,000 non-members' parts to its bills between two runs, as an import of a software bill does, your monitor makes it deny your queries for a day, and its status accuses you of guessing. Findings that were mended that night are held as out of sight.
-- Workaround: Ask with forms for a day. Begin the monitor with a new folder to clear the held findings.
+- Tests: clients/monitor_is_taken_for_guessing.py, MonitoredTracesTest
 
 ## How it showed
 
@@ -21,6 +18,6 @@ Every one of those numbers came from Smelt's own bill, in the portfolio of the s
 `FormerBills.withBills` asks `component@Maker(Part, …)` for each new part, in a plain query, at the maker's earlier version. `SweepGuard.charge` looks for the number in that earlier snapshot, where a new part is of course absent, and counts a miss.
 Once it is denied, `withBills` takes every further part for one that had a bill. So they count as lost bills, and hide the product's findings for as long as they have none.
 
-## A possible fix
+## Fix
 
-Count no miss for a number that the peer has at its latest version. Or let the monitor walk down from its products at the earlier versions, as B3420 needs. A `denied` there should be in the digest, and be asked again, and not be saved as a lost bill.
+`FormerBills` asks with the form `upstream`, which reaches parts only through bills. If a member refuses or is out of reach, the digest says so in `not_asked`, the findings stay out of sight, and the next run asks again.

@@ -238,6 +238,11 @@ public record AuditRecord(
     return RecordSignature.check(signature, head(), rows);
   }
 
+  /** A screen's declared values, which only its signature has. */
+  Map<String, Long> declaredValues() {
+    return signature == null ? Map.of() : checkSignature().values();
+  }
+
   private RecordHead head() {
     return new RecordHead(
         peer, query, form, parameters, askedAt, today, status, missing, versions, asOf, columns);

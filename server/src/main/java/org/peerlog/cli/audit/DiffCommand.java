@@ -2,10 +2,12 @@ package org.peerlog.cli.audit;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Verdicts;
 import org.peerlog.peer.trust.TrustException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -50,6 +52,13 @@ public final class DiffCommand implements Callable<Integer> {
                 Screen.count(difference.added().size(), "row"),
                 difference.removed().size(),
                 changedPeers(before, after)));
+    Map<String, Long> earlierValues = before.declaredValues();
+    Map<String, Long> laterValues = after.declaredValues();
+    if (!earlierValues.equals(laterValues)) {
+      Screen.note("The declared values have changed.");
+      Screen.note(Screen.harmless(oldFile + ":") + Verdicts.values(earlierValues));
+      Screen.note(Screen.harmless(newFile + ":") + Verdicts.values(laterValues));
+    }
     if (!before.today().equals(after.today())) {
       Screen.note("`today` was %s, and then %s.".formatted(before.today(), after.today()));
     }

@@ -109,6 +109,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     Screen.say(
         finding.message()
+            + Verdicts.values(record.declaredValues())
             + record.warningOfDate()
             + record.warningOfVersions()
             + signer.warnings());

@@ -111,8 +111,9 @@ final class Webhook implements Delivery {
       Mac mac = Mac.getInstance(key.getAlgorithm());
       mac.init(key);
       mac.update(prefix.getBytes(UTF_8));
-      for (byte[] chunk; (chunk = in.readNBytes(CHUNK_BYTES)).length > 0; ) {
-        mac.update(chunk);
+      byte[] chunk = new byte[CHUNK_BYTES];
+      for (int length = in.read(chunk); length >= 0; length = in.read(chunk)) {
+        mac.update(chunk, 0, length);
       }
       return Base64.getEncoder().encodeToString(mac.doFinal());
     } catch (GeneralSecurityException e) {

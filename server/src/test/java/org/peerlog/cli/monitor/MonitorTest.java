@@ -361,6 +361,42 @@ class MonitorTest {
     monitor().expect(0);
     acmeHas(BOUGHT_PANEL);
     certify("wheel", "2020-01-01");
+    assertThat(monitorWithoutEarlierBills())
+        .contains("New findings", "wheel from wheel")
+        .doesNotContain("Resolved");
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  @Test
+  void aFailedQuestionAboutEarlierBillsIsAskedAgain() throws Exception {
+    acmeHas("bom(jet, gasket, seal, 1).");
+    monitor().expect(0);
+    acmeHas(BOUGHT_PANEL);
+    assertThat(monitorWithoutEarlierBills()).contains("INCOMPLETE").doesNotContain("Resolved");
+    assertThat(monitor().expect(0).out()).contains("Resolved:\n  gasket");
+  }
+
+  @Test
+  void aBillIsLostEvenIfItsProductGoesIntoAnotherThatNight() throws IOException {
+    certify("pump", VALID, GASKET);
+    monitor().expect(0);
+    certify("pump", VALID, "");
+    acmeHas("part(fleet). bom(fleet, jet, acme, 1).");
+    assertThatGasketIsOpenUntilThePumpHasABill();
+  }
+
+  @Test
+  void aBillIsLostIfItsNumberNowComesFromANonMemberThatAnotherProductHadItFrom()
+      throws IOException {
+    String spare = "outside(tesa). part(kit). bom(kit, pump, tesa, 1). part(van).";
+    certify("pump", VALID, GASKET);
+    cluster.owner("acme").installRules(StandardRules.text() + spare + "bom(van, pump, pump, 1).");
+    assertThat(monitor().expect(0).out()).contains("gasket");
+    cluster.owner("acme").installRules(StandardRules.text() + spare + "bom(van, pump, tesa, 1).");
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  private String monitorWithoutEarlierBills() throws IOException {
     HttpServer relay =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -375,13 +411,10 @@ class MonitorTest {
       PeerClient acme = cluster.owner("acme").at(address);
       assertThatThrownBy(() -> Monitor.run(acme, folder, 30, Duration.ofSeconds(30), delivery))
           .isInstanceOf(Failure.class);
-      assertThat(Files.readString(mail))
-          .contains("New findings", "wheel from wheel")
-          .doesNotContain("Resolved");
+      return Files.readString(mail);
     } finally {
       relay.stop(0);
     }
-    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
   }
 
   private static void relayAllButEarlierBills(HttpExchange exchange) throws IOException {
