@@ -50,6 +50,7 @@ record FindingRow(
     List<String> products) {
   static final String AUDIT = "";
   static final String RECALLS = "recalls";
+  static final String SCREEN = "screen ";
   static final String UNKNOWN = "unknown";
 
   /** The same from run to run, whatever becomes of the finding's status and words. */
@@ -113,7 +114,12 @@ record FindingRow(
   }
 
   static String screenOf(String topic) {
-    return "screen " + Folding.keyOf(topic);
+    return SCREEN + Folding.keyOf(topic);
+  }
+
+  /** The key of a screen's topic. */
+  String topic() {
+    return form.substring(SCREEN.length());
   }
 
   /**

@@ -2,6 +2,7 @@ package org.peerlog.cli.monitor;
 
 import static org.peerlog.cli.monitor.FindingRow.AUDIT;
 import static org.peerlog.cli.monitor.FindingRow.RECALLS;
+import static org.peerlog.cli.monitor.FindingRow.SCREEN;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,7 +25,6 @@ import org.peerlog.supply.form.Findings;
  * screens apart, each known by its words.
  */
 final class SecondStateFormat {
-  private static final String SCREEN = "screen ";
   private static final Pattern NOTICE = Pattern.compile("(?s)notice (.*?) of (\\S+) \\(.*\\)");
   private static final Pattern VALUE = Pattern.compile("(?s)(.*?), on the list (.*)");
 

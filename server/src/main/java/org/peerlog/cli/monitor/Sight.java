@@ -1,5 +1,7 @@
 package org.peerlog.cli.monitor;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,11 +42,11 @@ final class Sight {
   private final Set<String> wanted = new HashSet<>();
   private final Map<List<String>, Seen> seen = new HashMap<>();
 
-  private enum Seen {
-    PASSING,
-    ACCOUNTED_FOR,
-    DOUBTFUL
-  }
+  /** By product, if its screen is complete: its findings' keys, and its unread parts. */
+  private final Map<String, Optional<Set<Object>>> screens = new HashMap<>();
+
+  /** A part, as the audit of that product has it. */
+  private record Seen(String product, boolean passes, boolean isAccountedFor) {}
 
   /**
    * @param tonight the rows of the form, and those of the audit
@@ -118,7 +120,28 @@ final class Sight {
         var _ = audit(product);
       }
     }
-    return row.isAudits() ? seen.get(row.source()) == Seen.PASSING : seen.containsKey(row.source());
+    return seen.get(row.source()) instanceof Seen part
+        && (row.isAudits() ? part.passes : isCleanIn(part.product, row));
+  }
+
+  /** That product may no longer be one, and so be in no screen of them all. */
+  private boolean isCleanIn(String product, FindingRow row) throws IOException {
+    if (!screens.containsKey(product)) {
+      Query query = Query.ofForm("screen").with("topic", row.topic()).with("part", product);
+      Answer answer = asker.ask(query.repeating(portfolio));
+      screens.put(
+          product,
+          Verdicts.require(answer.outcome()).isComplete()
+              ? Optional.of(
+                  TraceRows.ofScreen(row.topic(), answer).stream()
+                      .map(each -> each.isUnread() ? each.source() : each.key())
+                      .collect(toSet()))
+              : Optional.empty());
+    }
+    return screens
+        .getOrDefault(product, Optional.empty())
+        .filter(found -> !found.contains(row.key()) && !found.contains(row.source()))
+        .isPresent();
   }
 
   /** An unread part whose bill the audit does not watch, as one that only a shipped lot has. */
@@ -128,7 +151,7 @@ final class Sight {
       unaccounted.put(
           product,
           unread.getOrDefault(product, List.of()).stream()
-              .filter(row -> seen.getOrDefault(row.source(), Seen.DOUBTFUL) == Seen.DOUBTFUL)
+              .filter(row -> !(seen.get(row.source()) instanceof Seen part && part.isAccountedFor))
               .filter(row -> !losses.isAuditedIn(row, List.of(product)))
               .findFirst());
     }
@@ -164,11 +187,7 @@ final class Sight {
         found.add(part.key());
       }
       if (part.isSettled()) {
-        seen.put(
-            part.key(),
-            part.passes()
-                ? Seen.PASSING
-                : part.doubts().isEmpty() ? Seen.ACCOUNTED_FOR : Seen.DOUBTFUL);
+        seen.putIfAbsent(part.key(), new Seen(product, part.passes(), part.doubts().isEmpty()));
       }
     }
     doubtful.put(product, found);

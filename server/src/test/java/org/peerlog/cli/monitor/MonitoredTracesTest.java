@@ -79,6 +79,20 @@ class MonitoredTracesTest {
   }
 
   @Test
+  void aPartBesideALostBillIsResolvedOnlyIfItsDeclarationIsMended() throws IOException {
+    String spare = DOOR + "product(door). part(bag). bom(bag, ore, mill, 1).";
+    millHas(LEAD);
+    acmeHas(spare + "product(bag).");
+    monitor().expect(0);
+    acmeHas(spare);
+    has("pins", "part(pin).");
+    assertThat(monitor().expect(0).out()).contains("still open:\n  ore").doesNotContain("Resolved");
+    millHas("");
+    acmeHas(spare + "bom(door, ore, mill, 1).");
+    assertThat(monitor().expect(0).out()).contains("Resolved:\n  ore");
+  }
+
+  @Test
   void aSupplierWhoseRulesGiveNoNoticesIsNamed() throws IOException {
     install("pins", Files.readString(OLD_RULES), PIN);
     assertThat(monitor().expect(0).out())
