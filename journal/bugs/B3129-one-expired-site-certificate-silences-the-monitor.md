@@ -16,4 +16,14 @@ An independent test at the system's limits found it at 55954b78. The cause comes
 ## Fix
 
 Answers keep each text once, and the look ahead drops the rows of today's findings as they come. The record, the state and the digest are streamed, and so is a webhook's post. `Questions` counts rows against the heap, so an answer that is too large is a failure that the digest tells of.
-FIGURES
+
+With a million parts and a heap of 2 GiB, on two cores shared with both nodes, in one run each:
+
+| night | changes | time | most heap after a collection |
+|---|---|---|---|
+| the certificate has run out | 1,010,000 | 74 s | 603 MiB |
+| its last day is another | 1,010,000 | 70 s | 796 MiB |
+| it is renewed for two weeks | 2,019,999 | 57 s | 812 MiB |
+| nothing is written | 0 | 24 s | 633 MiB |
+
+The state takes about 300 MB then, and a digest 330 bytes for each change, which a webhook's receiver may refuse.

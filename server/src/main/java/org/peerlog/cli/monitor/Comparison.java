@@ -106,7 +106,8 @@ final class Comparison {
 
   /** The member no longer restricts the other screens' topics. */
   void keepScreens(Set<String> forms) {
-    Predicate<String> isDropped = form -> form.startsWith(FindingRow.SCREEN) && !forms.contains(form);
+    Predicate<String> isDropped =
+        form -> form.startsWith(FindingRow.SCREEN) && !forms.contains(form);
     select(isDropped).forEach(each -> resolve(each.row()));
     compared.keySet().removeIf(isDropped);
   }

@@ -108,7 +108,7 @@ public final class Monitor {
   private void audit() throws IOException {
     comparison = new Comparison(FormerReasons.addTo(folder, questions), folder.nextNumber());
     List<FindingRow> rows = FindingRow.onePerKey(askPortfolio());
-    questions.keep(rows.size());
+    questions.keep(rows);
     Verdict reached = requireNonNull(verdict);
     comparison.addPortfolio(rows, reached, formerBills(reached), questions);
   }
@@ -250,7 +250,7 @@ public final class Monitor {
         isLater && reached.isComplete() && latest.rows.stream().anyMatch(FindingRow::isUnread)
             ? askAndKeep(form.repeating(reached).signed(), reader)
             : latest;
-    questions.keep(traced.rows.size());
+    questions.keep(traced.rows);
     return traced;
   }
 

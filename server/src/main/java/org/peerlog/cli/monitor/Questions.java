@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Verdicts;
@@ -25,10 +26,13 @@ import org.peerlog.client.Wait;
  */
 final class Questions implements Asker {
   /** A row at its most costly: in an answer and its record, the comparison, and the digest. */
-  private static final long ROW_BYTES = 600;
+  private static final long ROW_BYTES = 800;
 
   /** A finding that the state has, while it is compared. */
   private static final long SAVED_ROW_BYTES = 500;
+
+  /** One lot that a notice affects. Other findings share their products' names. */
+  private static final long LOT_BYTES = 150;
 
   private static final long OTHER_BYTES = 48 << 20;
 
@@ -47,7 +51,10 @@ final class Questions implements Asker {
     this.deadline = deadline;
     this.share = deadline;
     this.freeBytes =
-        heapBytes - OTHER_BYTES - SAVED_ROW_BYTES * (saved.open().size() + saved.expiring().size());
+        heapBytes
+            - OTHER_BYTES
+            - bytesOf(saved.open().stream().map(Reported.Open::row), SAVED_ROW_BYTES)
+            - bytesOf(saved.expiring().stream(), SAVED_ROW_BYTES);
   }
 
   Duration lastWalk() {
@@ -60,9 +67,13 @@ final class Questions implements Asker {
     share = each.compareTo(deadline) < 0 && each.toMillis() > 0 ? each : deadline;
   }
 
-  /** The run keeps so many rows to its end. */
-  void keep(int rows) {
-    freeBytes -= ROW_BYTES * rows;
+  /** The run keeps these rows to its end. */
+  void keep(List<FindingRow> rows) {
+    freeBytes -= bytesOf(rows.stream(), ROW_BYTES);
+  }
+
+  private static long bytesOf(Stream<FindingRow> rows, long each) {
+    return rows.mapToLong(row -> each + (row.isNotice() ? LOT_BYTES * row.products().size() : 0)).sum();
   }
 
   @Override
@@ -105,7 +116,7 @@ final class Questions implements Asker {
           bytes += ROW_BYTES;
         }
       }
-      if (bytes > freeBytes) {
+      if (!rows.isEmpty() && bytes > freeBytes) {
         throw new Failure(
             Exit.FAILED,
             ("an answer has over %,d rows, which is too many for this command's memory; give it"

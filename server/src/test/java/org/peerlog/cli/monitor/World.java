@@ -66,54 +66,54 @@ final class World {
   String change() {
     String assembly = any(List.copyOf(bills.keySet()));
     String bought = any(List.of("1box", "1pump", "2pin", "2bolt"));
-    switch (random.nextInt(16)) {
-      case 0, 1, 2 -> {
-        bills.get(assembly).remove(any(List.copyOf(bills.get(assembly))));
-        do {
-          bills.get(assembly).add(below(assembly));
-        } while (random.nextInt(3) == 0);
-        viaBroker.removeIf(line -> !bills.get(line.getFirst()).contains(line.getLast()));
-        return "redesign " + assembly + " as " + bills.get(assembly);
-      }
-      case 3, 4, 5 -> {
-        return "defects " + toggle(defects, List.of(any(DEFECTS), any(TIERS.getLast())));
-      }
-      case 6, 7 -> {
-        return "lost bills " + toggle(lostBills, bought);
-      }
-      case 8 -> {
-        String buyer = makerOf(assembly);
-        bills.forEach(
-            (each, lines) -> {
-              if (makerOf(each).equals(buyer) && lines.contains(bought) && random.nextBoolean()) {
-                viaBroker.add(List.of(each, bought));
-              }
-            });
-        return "via a broker " + viaBroker;
-      }
-      case 9 -> {
-        return "old rules " + toggle(onOldRules, any(MEMBERS.subList(1, 4)));
-      }
-      case 10 -> {
-        return "tape " + toggle(withTape, assembly);
-      }
+    return switch (random.nextInt(16)) {
+      case 0, 1, 2 -> "redesign " + assembly + " as " + redesign(assembly);
+      case 3, 4, 5 -> "defects " + toggle(defects, List.of(any(DEFECTS), any(TIERS.getLast())));
+      case 6, 7 -> "lost bills " + toggle(lostBills, bought);
+      case 8 -> "via a broker " + moveToBroker(makerOf(assembly), bought);
+      case 9 -> "old rules " + toggle(onOldRules, any(MEMBERS.subList(1, 4)));
+      case 10 -> "tape " + toggle(withTape, assembly);
       case 11 -> {
         hasFleet = !hasFleet;
-        return "fleet " + hasFleet;
+        yield "fleet " + hasFleet;
       }
       case 12 -> {
         sellsSpare = !sellsSpare;
-        return "spare " + sellsSpare;
+        yield "spare " + sellsSpare;
       }
       case 13 -> {
         lead = any(List.of("lead", "LEAD", " Lead"));
-        return "spelling " + lead;
+        yield "spelling " + lead;
       }
       default -> {
         showAll();
-        return "all is shown";
+        yield "all is shown";
       }
-    }
+    };
+  }
+
+  private Set<String> redesign(String assembly) {
+    Set<String> bill = billOf(assembly);
+    bill.remove(any(List.copyOf(bill)));
+    do {
+      bill.add(below(assembly));
+    } while (random.nextInt(3) == 0);
+    viaBroker.removeIf(line -> !billOf(line.getFirst()).contains(line.getLast()));
+    return bill;
+  }
+
+  private Set<List<String>> moveToBroker(String buyer, String part) {
+    bills.forEach(
+        (assembly, lines) -> {
+          if (makerOf(assembly).equals(buyer) && lines.contains(part) && random.nextBoolean()) {
+            viaBroker.add(List.of(assembly, part));
+          }
+        });
+    return viaBroker;
+  }
+
+  private Set<String> billOf(String part) {
+    return bills.getOrDefault(part, Set.of());
   }
 
   void showAll() {
@@ -177,7 +177,7 @@ final class World {
     if (defects.contains(List.of(defect, parts.getLast()))) {
       ways.add(new Way(defect, parts));
     }
-    for (String part : bills.getOrDefault(parts.getLast(), Set.of())) {
+    for (String part : billOf(parts.getLast())) {
       List<String> longer = new ArrayList<>(parts);
       longer.add(part);
       descend(defect, longer, ways);
@@ -207,7 +207,7 @@ final class World {
       if (isMill) {
         facts.append(factsOfOre(part, traces));
       } else if (!lostBills.contains(part)) {
-        for (String line : bills.get(part)) {
+        for (String line : billOf(part)) {
           String supplier = viaBroker.contains(List.of(part, line)) ? "broker" : makerOf(line);
           facts.append("bom(\"%s\", \"%s\", %s, 1).".formatted(part, line, supplier));
         }
