@@ -73,7 +73,8 @@ final class Questions implements Asker {
   }
 
   private static long bytesOf(Stream<FindingRow> rows, long each) {
-    return rows.mapToLong(row -> each + (row.isNotice() ? LOT_BYTES * row.products().size() : 0)).sum();
+    return rows.mapToLong(row -> each + (row.isNotice() ? LOT_BYTES * row.products().size() : 0))
+        .sum();
   }
 
   @Override

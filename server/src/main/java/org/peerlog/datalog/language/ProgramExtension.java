@@ -20,6 +20,14 @@ public interface ProgramExtension {
     return InstalledExtension.INSTANCE;
   }
 
+  /**
+   * The program that counts for this text. An application that has shipped rules may correct them
+   * here, by an {@link Amendment}, so that no peer has to wait for its owner.
+   */
+  default Program amended(Program written) {
+    return written;
+  }
+
   /** Derived relations that may call each other, and any written one. Equal only to itself. */
   interface Group {
     Map<String, Relation> relations();
@@ -41,6 +49,11 @@ public interface ProgramExtension {
   /** The written relation whose export a call of this one needs. */
   default String writtenName(String name) {
     return writtenNames(name).getFirst();
+  }
+
+  /** All the written relations whose exports a call of this one needs, from that one on. */
+  default List<String> neededExports(String name) {
+    return List.of(writtenName(name));
   }
 
   /** If its answers are packs of rows, the width of those rows for each written name in turn. */
@@ -71,6 +84,11 @@ public interface ProgramExtension {
   /** Whether a count of the facts that a rule's skip scan reads there would betray a secret. */
   default boolean isScanSecret(Index index) {
     return false;
+  }
+
+  /** The column whose texts the store is to find by their folded keys through this index, or -1. */
+  default int foldedColumn(Index index) {
+    return -1;
   }
 
   /** What the owner of a peer with these rules must be told. */
