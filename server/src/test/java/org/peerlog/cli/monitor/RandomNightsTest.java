@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +29,7 @@ import org.peerlog.client.StandardRules;
 
 /** Holds what a reader of the digests believes against a {@link World} that changes each night. */
 @SuppressWarnings("NullAway.Init") // Set before the tests.
+@Tag("long")
 class RandomNightsTest {
   private static final int NIGHTS = 20;
   private static final Path OLD_RULES =
