@@ -28,6 +28,7 @@ import org.peerlog.client.Query;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
 import org.peerlog.peer.config.TextFiles;
+import org.peerlog.peer.file.Durable;
 import org.peerlog.peer.record.RecordHead;
 import org.peerlog.peer.record.RecordSignature;
 import org.peerlog.peer.trust.TrustException;
@@ -119,6 +120,9 @@ public record AuditRecord(
       // Replacing a pipe, a device or a link, such as /dev/stdout, would delete it.
       try (Writer out = Files.newBufferedWriter(file)) {
         text.writeTo(out);
+      }
+      if (Files.isRegularFile(file)) {
+        Durable.sync(file);
       }
     } else {
       TextFiles.replace(file, text);

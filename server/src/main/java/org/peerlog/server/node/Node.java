@@ -77,7 +77,7 @@ public final class Node implements AutoCloseable {
   /** Below this, a disk's ordinary hiccup would be taken for a hang. */
   private static final Duration LEAST_STUCK = Duration.ofSeconds(1);
 
-  /** Names a folder of this node's alone, on a volume that does not go back with its data. */
+  /** Names a folder on a volume that does not go back with the node's data. */
   private static final String NOTES_VARIABLE = "PEERLOG_NOTES";
 
   private final NodeFolder folder;
@@ -213,7 +213,7 @@ public final class Node implements AutoCloseable {
     Witnesses witnesses =
         own(new Witnesses(identity, copies, folder, mesh.links(Lane.QUERY), workers));
     if (System.getenv(NOTES_VARIABLE) instanceof String notes && !notes.isEmpty()) {
-      witnesses.alsoKeepOwnNotesIn(Path.of(notes));
+      witnesses.alsoKeepOwnNotesIn(Path.of(notes, folder.address().name()));
     }
     // The links close before their users, so that others fail over at once, not after a flush.
     parts.remove(mesh);
@@ -234,7 +234,7 @@ public final class Node implements AutoCloseable {
             savedQueries,
             new Services.Host(
                 mesh.links(Lane.QUERY).releases(),
-                () -> machineState(data, console, mesh, diskFormat),
+                () -> machineState(data, stores, console, mesh, diskFormat),
                 () -> TextFiles.read(folder.root().resolve(NodeFolder.AUTHORITY)),
                 joinTimes::millisOf),
             () ->
@@ -265,6 +265,10 @@ public final class Node implements AutoCloseable {
     noteMovedPeers(disclosures);
     Gauge.builder("peerlog.disk.free", () -> data.toFile().getUsableSpace())
         .description("Free space on the disk of the node's data")
+        .baseUnit("bytes")
+        .register(metrics);
+    Gauge.builder("peerlog.disk.needed", stores::neededFreeBytes)
+        .description("The free space that it takes to rewrite the largest store")
         .baseUnit("bytes")
         .register(metrics);
     Gauge.builder("peerlog.disk.size", () -> data.toFile().getTotalSpace())
@@ -315,10 +319,12 @@ public final class Node implements AutoCloseable {
         why);
   }
 
-  private MachineState machineState(Path data, ConsolePort console, Mesh mesh, int diskFormat) {
+  private MachineState machineState(
+      Path data, RocksStores stores, ConsolePort console, Mesh mesh, int diskFormat) {
     return new MachineState(
         data.toFile().getUsableSpace(),
         data.toFile().getTotalSpace(),
+        stores.neededFreeBytes(),
         folder.credentials().certificate().getNotAfter().toInstant(),
         console.expiry(),
         diskFormat,
