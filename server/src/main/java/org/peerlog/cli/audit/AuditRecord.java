@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,13 +108,19 @@ public record AuditRecord(
   }
 
   public void write(Path file) throws IOException {
-    save(file, RecordJson.print(this));
+    save(file, out -> RecordJson.write(this, out));
   }
 
   static void save(Path file, String text) throws IOException {
+    save(file, out -> out.write(text));
+  }
+
+  private static void save(Path file, TextFiles.Content text) throws IOException {
     if (Files.exists(file, NOFOLLOW_LINKS) && !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
       // Replacing a pipe, a device or a link, such as /dev/stdout, would delete it.
-      Files.writeString(file, text);
+      try (Writer out = Files.newBufferedWriter(file)) {
+        text.writeTo(out);
+      }
       if (Files.isRegularFile(file)) {
         Durable.sync(file);
       }
@@ -233,6 +240,11 @@ public record AuditRecord(
       throw new TrustException("it is not signed, so only the peers can confirm it");
     }
     return RecordSignature.check(signature, head(), rows);
+  }
+
+  /** A screen's declared values, which only its signature has. */
+  Map<String, Long> declaredValues() {
+    return signature == null ? Map.of() : checkSignature().values();
   }
 
   private RecordHead head() {
