@@ -1,8 +1,11 @@
 # B3007: once a supplier has joined, the same versions give another answer, and `verify` calls honest records false
 
-- Status: mended
+- Status: open
 - Promises: P20, P12, P98
 - Tests: forms/record_differs_once_a_supplier_has_joined.py
+- Kind: answer
+- Symptom: Once a supplier has joined, the same versions give another answer, and `verify` calls honest records false.
+- Workaround: `verify --offline` still checks the signature.
 
 ## How it showed
 
@@ -13,12 +16,9 @@ An independent test of the query core and the forms found it at 55954b78. The ca
 - Cause: `SavedQuery.isMember` reads the present directory, which no version pins. `Trace.conclude`, `QuantityTotals` and `where-used` use it too.
 - Fix: make the directory's serial one of an answer's inputs. Give it in the verdict and the record, take it back beside `as_of`, and note at which serial each member joined.
 
-## How it was mended
+## What was tried
 
-A verdict's `versions` now name, with version 0, each member that joined while the node was there and that the answer took for a member without reading it. Each node notes in `joined.txt` when it first saw each member.
-When `as_of` names the asked peer, a member that it does not name, and that joined after that version was written, counts as not having joined (`Membership`). So both answers repeat, the one from before and the one from after.
+A verdict's `versions` named a newcomer with 0, and each node noted when it first saw each member. A member that `as_of` did not name, and that had joined after the asked peer's version, then counted as not having joined. That needed no new field, so it also mended the records of 0.4.0.
+An independent test found three false passes in it: [B3560](B3560-monitor-reads-a-newcomer-at-version-zero.md), [B3561](B3561-pinned-asker-unmakes-a-member.md) and [B3562](B3562-copies-differ-on-a-joining.md). A request can't show that it repeats a whole verdict, and copies do not agree on when a member joined. It was undone, since this bug errs towards a finding.
 
-A new field for the directory's serial was rejected. Programs and records of 0.4.0 give back only `versions`, `epochs` and `today`, so it would have mended none of those, and the directory does not say when a member joined.
-The time of the owner's placement was rejected too: it is signed days before the admission, and again at each move.
-
-A node knows only of joinings that it saw while it ran this release. For any other it answers as 0.4.0 did, with the finding.
+The fix above is left to try. It needs the authority to sign the serial at which each member joined. The time of the owner's placement will not do: it is signed days before the admission, and again at each move.

@@ -6,11 +6,9 @@ import java.time.InstantSource;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.NodeAddress;
-import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.memory.MemoryBudget;
 import org.peerlog.datalog.transport.Releases;
@@ -43,13 +41,9 @@ public record Services(
    * The node's surroundings. Both suppliers read the disk.
    *
    * @param trustFile the text of ca.pem
-   * @param joinedMillis see {@link org.peerlog.peer.config.JoinTimes#millisOf}
    */
   public record Host(
-      Releases releases,
-      Supplier<MachineState> machine,
-      Supplier<String> trustFile,
-      ToLongFunction<Peer> joinedMillis) {}
+      Releases releases, Supplier<MachineState> machine, Supplier<String> trustFile) {}
 
   /**
    * @param identityProviders by the name of the peer that believes it

@@ -37,7 +37,6 @@ import org.peerlog.peer.access.Keyrings;
 import org.peerlog.peer.access.Signers;
 import org.peerlog.peer.config.ConfigException;
 import org.peerlog.peer.config.DiskFormat;
-import org.peerlog.peer.config.JoinTimes;
 import org.peerlog.peer.config.KnownOwners;
 import org.peerlog.peer.config.NodeFolder;
 import org.peerlog.peer.config.Settings;
@@ -221,8 +220,6 @@ public final class Node implements AutoCloseable {
     parts.push(copies::retirePrimaries);
     parts.push(witnesses::announce);
     var access = new Services.Access(keyrings, providers, disclosures, clock);
-    var joinTimes = new JoinTimes(folder.root(), folder.get(), clock);
-    folder.onDirectoryChange(joinTimes::follow);
     var services =
         new Services(
             folder.address(),
@@ -235,8 +232,7 @@ public final class Node implements AutoCloseable {
             new Services.Host(
                 mesh.links(Lane.QUERY).releases(),
                 () -> machineState(data, stores, console, mesh, diskFormat),
-                () -> TextFiles.read(folder.root().resolve(NodeFolder.AUTHORITY)),
-                joinTimes::millisOf),
+                () -> TextFiles.read(folder.root().resolve(NodeFolder.AUTHORITY))),
             () ->
                 new RecordSignature.Signer(
                     folder.credentials(),

@@ -73,10 +73,6 @@ public interface Form {
         : null;
   }
 
-  default Membership membership() {
-    return saved().isMember();
-  }
-
   /** Whether waivers count in its answer. */
   default boolean isJudged() {
     return saved().has("judge") && !(this instanceof PlainForm);
@@ -87,8 +83,8 @@ public interface Form {
    *
    * @param waivers null if its query is to fetch them
    */
-  default Form with(Membership members, @Nullable StoredWaivers waivers) {
-    return FormKinds.of(saved().with(members, waivers));
+  default Form with(@Nullable StoredWaivers waivers) {
+    return FormKinds.of(saved().with(waivers));
   }
 
   /** What the engine is asked at a peer with the standard rules. */

@@ -18,6 +18,7 @@ import org.peerlog.datalog.value.Int;
 import org.peerlog.datalog.value.Numeric;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.feed.MemberNames;
 
 /**
  * One entry of {@code saved-queries.json}, with a value for each parameter. Each value becomes a
@@ -34,7 +35,8 @@ public final class SavedQuery {
   private final String name;
   private final JsonNode fields;
   private final Map<String, Value> values;
-  private final Membership isMember;
+  private final Directory members;
+  private final MemberNames isMember;
   private final @Nullable StoredWaivers storedWaivers;
 
   /** The name of its first text parameter, if it has one. */
@@ -46,7 +48,8 @@ public final class SavedQuery {
   SavedQuery(JsonNode savedQueries, String name, Map<String, Value> values, Directory members) {
     this.name = name;
     this.values = values;
-    isMember = new Membership(members);
+    this.members = members;
+    isMember = new MemberNames(members);
     storedWaivers = null;
     shapes = new ConcurrentHashMap<>();
     String id = SUFFIX.matcher(name).replaceFirst("");
@@ -75,25 +78,20 @@ public final class SavedQuery {
   }
 
   private SavedQuery(
-      SavedQuery like,
-      Map<String, Value> values,
-      Membership isMember,
-      @Nullable StoredWaivers storedWaivers) {
+      SavedQuery like, Map<String, Value> values, @Nullable StoredWaivers storedWaivers) {
     this.storedWaivers = storedWaivers;
     this.values = values;
-    this.isMember = isMember;
     name = like.name;
     fields = like.fields;
+    members = like.members;
+    isMember = like.isMember;
     subject = like.subject;
-    shapes =
-        isMember.directory().equals(like.isMember.directory())
-            ? like.shapes
-            : new ConcurrentHashMap<>();
+    shapes = like.shapes;
   }
 
   /** Null if more than its subject differs. */
   @Nullable SavedQuery withSubjectOf(Map<String, Value> others, Directory directory) {
-    if (!directory.equals(isMember.directory()) || !others.keySet().equals(values.keySet())) {
+    if (!directory.equals(members) || !others.keySet().equals(values.keySet())) {
       return null;
     }
     for (Map.Entry<String, Value> each : others.entrySet()) {
@@ -101,11 +99,11 @@ public final class SavedQuery {
         return null;
       }
     }
-    return new SavedQuery(this, others, isMember, null);
+    return new SavedQuery(this, others, null);
   }
 
-  SavedQuery with(Membership members, @Nullable StoredWaivers waivers) {
-    return new SavedQuery(this, values, members, waivers);
+  SavedQuery with(@Nullable StoredWaivers waivers) {
+    return new SavedQuery(this, values, waivers);
   }
 
   @Nullable StoredWaivers storedWaivers() {
@@ -139,7 +137,7 @@ public final class SavedQuery {
     return values.containsKey(parameter);
   }
 
-  Membership isMember() {
+  MemberNames isMember() {
     return isMember;
   }
 
@@ -179,7 +177,7 @@ public final class SavedQuery {
 
   private String replacement(String token, UnaryOperator<String> term) {
     if (token.equals("$members")) {
-      return isMember.directory().peers().stream()
+      return members.peers().stream()
           .map(peer -> "is_member(" + QueryText.constant(peer.name()) + ").")
           .collect(joining(" "));
     }

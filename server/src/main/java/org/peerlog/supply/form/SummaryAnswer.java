@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -56,7 +53,6 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private final String origin;
   private final BooleanSupplier isLate;
   private volatile Queries.@Nullable Client client;
-  private Set<String> alsoNamed = Set.of();
   private @Nullable StoredWaivers storedWaivers;
   private Summary summary;
   private long takenBytes;
@@ -215,23 +211,10 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
   }
 
-  /**
-   * Says that the summary is this form's. The verdict then names the newcomers of its {@link
-   * Membership} too, with version 0 if nothing of theirs was read.
-   */
+  /** Says that the summary is this form's, whose stored waivers it must open. */
   public SummaryAnswer of(Form form) {
-    alsoNamed = form.membership().newcomersMet();
     storedWaivers = form.saved().storedWaivers();
     return this;
-  }
-
-  private Map<String, Long> versionsOf(Verdict verdict) {
-    if (alsoNamed.isEmpty()) {
-      return verdict.versions();
-    }
-    var all = new TreeMap<>(verdict.versions());
-    alsoNamed.forEach(member -> all.putIfAbsent(member, 0L));
-    return all;
   }
 
   private void deliver(Verdict verdict) {
@@ -280,7 +263,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     client()
         .verdict(
             new Verdict(
-                missing, versionsOf(verdict), stats, verdict.work(), summary.isOrdered(), judged));
+                missing, verdict.versions(), stats, verdict.work(), summary.isOrdered(), judged));
   }
 
   private static final class Counts {

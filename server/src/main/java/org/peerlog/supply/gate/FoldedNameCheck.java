@@ -81,7 +81,7 @@ record FoldedNameCheck(TraceTable table) implements GateCheck {
   private String advice(Doubt doubt, String text, int column) {
     if (doubt == Doubt.SEVERAL) {
       return "if so, give each lot a row of its own. If it is one, keep it whole, and skip the"
-                 + " check of names";
+          + " check of names";
     }
     if (table == TraceTable.LOT_INPUT && column == 1) {
       return "write the lot's number";

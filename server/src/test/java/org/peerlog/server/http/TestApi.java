@@ -151,8 +151,7 @@ final class TestApi implements AutoCloseable {
                         4,
                         MachineState.Membership.CURRENT,
                         _ -> LinkState.UP),
-                () -> "",
-                _ -> 0),
+                () -> ""),
             () -> {
               throw new IllegalStateException("this node has no key");
             },

@@ -10,12 +10,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
-import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.language.Program;
@@ -34,7 +31,6 @@ import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.server.http.format.QueryRequest;
 import org.peerlog.supply.form.Form;
-import org.peerlog.supply.form.Membership;
 import org.peerlog.supply.form.StoredWaivers;
 
 /** Reads a request's query, waiting a moment if need be for the version that it names. */
@@ -57,7 +53,6 @@ public final class QueryChecker {
   private final Queries queries;
   private final JsonNode savedQueries;
   private final Supplier<Directory> directory;
-  private final ToLongFunction<Peer> joinedMillis;
 
   /** By name, so there are at most four for each saved query. */
   private final Map<String, Form> lastForms = new ConcurrentHashMap<>();
@@ -71,12 +66,7 @@ public final class QueryChecker {
   private record Attempt(QueryRequest request, @Nullable CheckedQuery checked) {}
 
   public QueryChecker(
-      Bodies bodies,
-      Queries queries,
-      JsonNode savedQueries,
-      Supplier<Directory> directory,
-      ToLongFunction<Peer> joinedMillis) {
-    this.joinedMillis = joinedMillis;
+      Bodies bodies, Queries queries, JsonNode savedQueries, Supplier<Directory> directory) {
     this.queries = queries;
     this.bodies = bodies;
     this.savedQueries = savedQueries;
@@ -249,23 +239,7 @@ public final class QueryChecker {
                 hasManyWaivers.computeIfAbsent(call.peer().id(), _ -> new AtomicBoolean()),
                 version -> call.copy().open(new Pin.Served(version)))
             : null;
-    return request.with(form.with(membership(call, request, form.membership(), origin), waivers));
-  }
-
-  /** See {@link Membership}. */
-  private Membership membership(Call call, QueryRequest request, Membership now, Snapshot origin) {
-    Membership noting = now.noting(peer -> joinedMillis.applyAsLong(peer) > 0);
-    if (!request.asOf().containsKey(call.peer().name().toString())) {
-      return noting;
-    }
-    long written = origin.servedMillis();
-    Predicate<Peer> hadNotJoined =
-        peer ->
-            joinedMillis.applyAsLong(peer) > written
-                && !request.asOf().containsKey(peer.name().toString());
-    return written > 0 && directory.get().peers().stream().anyMatch(hadNotJoined)
-        ? noting.without(hadNotJoined)
-        : noting;
+    return request.with(form.with(waivers));
   }
 
   /**
