@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P378, P112, P250
-- Tests: forms/monitor_reads_a_newcomer_at_version_zero.py
+- Tests: operator/monitor_reads_a_newcomer_at_version_zero.py
 
 ## How it showed
 

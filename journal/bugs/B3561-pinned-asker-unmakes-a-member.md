@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P20, P138, P338
-- Tests: forms/pinned_asker_unmakes_a_member.py
+- Tests: operator/pinned_asker_unmakes_a_member.py
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P20, P12, P98
-- Tests: forms/copies_differ_on_a_joining.py
+- Tests: operator/copies_differ_on_a_joining.py
 
 ## How it showed
 
