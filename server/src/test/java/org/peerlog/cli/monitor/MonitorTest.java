@@ -361,6 +361,42 @@ class MonitorTest {
     monitor().expect(0);
     acmeHas(BOUGHT_PANEL);
     certify("wheel", "2020-01-01");
+    assertThat(monitorWithoutEarlierBills())
+        .contains("New findings", "wheel from wheel")
+        .doesNotContain("Resolved");
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  @Test
+  void aFailedQuestionAboutEarlierBillsIsAskedAgain() throws Exception {
+    acmeHas("bom(jet, gasket, seal, 1).");
+    monitor().expect(0);
+    acmeHas(BOUGHT_PANEL);
+    assertThat(monitorWithoutEarlierBills()).contains("INCOMPLETE").doesNotContain("Resolved");
+    assertThat(monitor().expect(0).out()).contains("Resolved:\n  gasket");
+  }
+
+  @Test
+  void aBillIsLostEvenIfItsProductGoesIntoAnotherThatNight() throws IOException {
+    certify("pump", VALID, GASKET);
+    monitor().expect(0);
+    certify("pump", VALID, "");
+    acmeHas("part(fleet). bom(fleet, jet, acme, 1).");
+    assertThatGasketIsOpenUntilThePumpHasABill();
+  }
+
+  @Test
+  void aBillIsLostIfItsNumberNowComesFromANonMemberThatAnotherProductHadItFrom()
+      throws IOException {
+    String spare = "outside(tesa). part(kit). bom(kit, pump, tesa, 1). part(van).";
+    certify("pump", VALID, GASKET);
+    cluster.owner("acme").installRules(StandardRules.text() + spare + "bom(van, pump, pump, 1).");
+    assertThat(monitor().expect(0).out()).contains("gasket");
+    cluster.owner("acme").installRules(StandardRules.text() + spare + "bom(van, pump, tesa, 1).");
+    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
+  }
+
+  private String monitorWithoutEarlierBills() throws IOException {
     HttpServer relay =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -375,20 +411,17 @@ class MonitorTest {
       PeerClient acme = cluster.owner("acme").at(address);
       assertThatThrownBy(() -> Monitor.run(acme, folder, 30, Duration.ofSeconds(30), delivery))
           .isInstanceOf(Failure.class);
-      assertThat(Files.readString(mail))
-          .contains("New findings", "wheel from wheel")
-          .doesNotContain("Resolved");
+      return Files.readString(mail);
     } finally {
       relay.stop(0);
     }
-    assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
   }
 
   private static void relayAllButEarlierBills(HttpExchange exchange) throws IOException {
     try (exchange;
         var http = HttpClient.newHttpClient()) {
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-      if (body.contains("monitored_part")) {
+      if (body.contains("upstream")) {
         exchange.sendResponseHeaders(500, -1);
         return;
       }
@@ -410,10 +443,7 @@ class MonitorTest {
   void aStateWithoutVersionsTakesThemFromItsLastRecord() throws IOException {
     acmeHas(OWN_PANEL);
     monitor().expect(0);
-    Path file = folder.resolve("state.json");
-    JsonNode state = MonitorJson.MAPPER.readTree(file.toFile());
-    state.withObjectProperty("reported").remove("versions");
-    Files.writeString(file, state.toString());
+    Files.writeString(folder.resolve("state.json"), asSecondFormatWithoutVersions().toString());
     acmeHas(BOUGHT_PANEL);
     assertThat(monitor().expect(0).out()).contains("still open:\n  gasket");
   }
@@ -564,8 +594,23 @@ class MonitorTest {
     assertThat(digest.path("text").asText()).contains("1 resolved");
   }
 
-  private void leaveAsFirstFormat(boolean wasComplete) throws IOException {
+  private ObjectNode asSecondFormatWithoutVersions() throws IOException {
     var state = (ObjectNode) MonitorJson.MAPPER.readTree(folder.resolve("state.json").toFile());
+    var reported = state.withObjectProperty("reported").remove(List.of("audits", "values"));
+    var open = MonitorJson.MAPPER.createArrayNode();
+    for (var each : reported.path("open")) {
+      var row = (ObjectNode) each.path("row");
+      if (row.remove("form").asText().isEmpty()) {
+        row.remove(List.of("gap")).set("supplier", row.remove("about"));
+        open.add(((ObjectNode) each).remove(List.of("unasked")));
+      }
+    }
+    reported.set("open", open);
+    return state.put("format", 2);
+  }
+
+  private void leaveAsFirstFormat(boolean wasComplete) throws IOException {
+    ObjectNode state = asSecondFormatWithoutVersions();
     var earlier = MonitorJson.MAPPER.createObjectNode();
     var open = earlier.putArray("open");
     for (var each : state.at("/reported/open")) {
