@@ -31,3 +31,4 @@ The state has each audit's versions together, and no longer a list for each memb
 
 `RandomNightsTest` changes a world of true bills and defects, of which lost bills, brokers, old rules and outages hide some. A reader of the digests must go on believing each use whose way was once seen and is still there, and must believe exactly the truth whenever nothing is hidden.
 One of 60 further seeds found a false pass in our first version. That took a screen's finding for mended if an audit still reached its part, though the audited product was no longer sold, and so was in no screen. `Sight` now screens that product too.
+Two of the next 45 found more, which 0.4.0's rules shared by the code. A bill was lost and its part later went to a broker, so the last audit showed no bill either; a number now keeps its loss. And a product was taken apart in the night of a loss; a new loss now counts for each product that has just gone.

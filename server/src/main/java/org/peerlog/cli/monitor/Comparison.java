@@ -89,7 +89,13 @@ final class Comparison {
       if (isWhole) {
         Losses losses = lossesOf(form);
         List<Open> now = rows.stream().map(row -> losses.opened(row, run)).toList();
-        addAll(form, formerBills.settle(now, open.values(), audits), losses, asker, portfolio);
+        long lastRun = compared.getOrDefault(form, 0L);
+        addAll(
+            form,
+            formerBills.settle(now, open.values(), audits, lastRun),
+            losses,
+            asker,
+            portfolio);
         compared.put(form, run);
       }
     } finally {

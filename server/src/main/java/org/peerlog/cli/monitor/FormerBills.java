@@ -67,10 +67,12 @@ final class FormerBills {
    * Returns one form's rows, with the answer to each question that has got one.
    *
    * @param before all findings so far. Nothing can have left the sight of a product that has none.
+   * @param lastRun the last that compared all the form's rows
    */
-  List<Open> settle(List<Open> rows, Collection<Open> before, List<PastAudit> audits)
+  List<Open> settle(List<Open> rows, Collection<Open> before, List<PastAudit> audits, long lastRun)
       throws IOException {
-    Open first = rows.stream().filter(FormerBills::isAsking).findFirst().orElse(null);
+    Predicate<Open> isNewLoss = each -> each.row().isAudits() && each.unknownSince() > lastRun;
+    Open first = rows.stream().filter(isNewLoss.or(FormerBills::isAsking)).findFirst().orElse(null);
     if (first == null) {
       return rows;
     }
@@ -88,8 +90,19 @@ final class FormerBills {
                         ? each.with(each.unasked().and(gone, 0, each.unasked().lastRun()))
                         : each)
             .toList();
-    Found found = among(widened, told, audits);
-    return widened.stream().map(each -> decided(each, found)).toList();
+    Set<String> lostNumbers =
+        before.stream()
+            .filter(each -> each.unknownSince() > 0 && !each.row().isUnread())
+            .map(each -> each.row().part())
+            .collect(toSet());
+    Found found = among(widened, told, audits, lostNumbers);
+    // A product may have been renamed or taken apart, so a new loss counts for each that has gone.
+    Set<String> newlyGone = new TreeSet<>(gone);
+    before.forEach(each -> each.formerProducts().forEach(newlyGone::remove));
+    return widened.stream()
+        .map(each -> decided(each, found))
+        .map(each -> isNewLoss.test(each) ? each.alsoFormerlyIn(newlyGone) : each)
+        .toList();
   }
 
   private static boolean isAsking(Open row) {
@@ -126,7 +139,11 @@ final class FormerBills {
     return new Open(each.row(), each.seen(), since, former, Unasked.NONE);
   }
 
-  private Found among(List<Open> rows, Set<String> told, List<PastAudit> audits)
+  /**
+   * @param lostNumbers those whose bills were out of sight already, at whatever maker
+   */
+  private Found among(
+      List<Open> rows, Set<String> told, List<PastAudit> audits, Set<String> lostNumbers)
       throws IOException {
     var found = new Found(new HashSet<>(), new HashSet<>());
     Set<String> present = Set.copyOf(members.names());
@@ -159,7 +176,17 @@ final class FormerBills {
               upstream
                   .asOf(versions)
                   .on(audit.day().isEmpty() ? null : LocalDate.parse(audit.day()));
-          repeat(then, parts, found, same -> same.stream().anyMatch(AuditedPart::mayHaveBill));
+          repeat(
+              then,
+              parts,
+              found,
+              same ->
+                  same.stream()
+                      .anyMatch(
+                          part ->
+                              part.mayHaveBill()
+                                  || (!part.doubts().isEmpty()
+                                      && lostNumbers.contains(part.number()))));
         }
       }
     }

@@ -1,5 +1,6 @@
 package org.peerlog.cli.monitor;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -39,6 +40,12 @@ record Reported(
 
     Open with(FindingRow row, long seen) {
       return new Open(row, seen, unknownSince, formerProducts, unasked);
+    }
+
+    Open alsoFormerlyIn(Collection<String> products) {
+      List<String> all =
+          Stream.concat(formerProducts.stream(), products.stream()).distinct().toList();
+      return new Open(row, seen, unknownSince, all, unasked);
     }
 
     Open with(Unasked unasked) {

@@ -58,10 +58,11 @@ class RandomNightsTest {
     cluster.close();
   }
 
-  /** -Dseed and -Dseeds choose others. */
+  /** -Dseed and -Dseeds choose others. The last three have each found a false pass. */
   static LongStream seeds() {
     long first = Long.getLong("seed", 1);
-    return LongStream.range(first, first + Long.getLong("seeds", 6));
+    return LongStream.concat(
+        LongStream.range(first, first + Long.getLong("seeds", 6)), LongStream.of(49, 85, 87));
   }
 
   @ParameterizedTest(name = "seed {0}")
