@@ -61,7 +61,7 @@ public enum DiskReserve {
   }
 
   public boolean allows(Path folder, long bytes) {
-    return spareBytes(folder) - claimedBytes() >= bytes;
+    return spareBytes(folder) - keptForClaims() >= bytes;
   }
 
   /** Before any claim is counted. It is negative on a disk that is fuller than this allows. */
@@ -72,12 +72,13 @@ public enum DiskReserve {
     return usable == 0 && disk.getTotalSpace() == 0 ? Long.MAX_VALUE : usable - keptBytes;
   }
 
-  private static long claimedBytes() {
-    long bytes = 0;
+  /** A merge soon gives its room back, so no more than a merge's own reserve is kept beyond it. */
+  private long keptForClaims() {
+    long claimed = 0;
     for (Claim claim : CLAIMS) {
-      bytes += claim.remainingBytes();
+      claimed += claim.remainingBytes();
     }
-    return bytes;
+    return Math.max(0, claimed - Math.max(0, keptBytes - MERGE.keptBytes));
   }
 
   /**
@@ -86,7 +87,7 @@ public enum DiskReserve {
    * @throws NoRoomException unless the folder's disk can take so many more bytes
    */
   public long require(Path folder, long bytes) {
-    long claimed = claimedBytes();
+    long claimed = keptForClaims();
     long spare = spareBytes(folder) - claimed;
     if (spare < bytes) {
       throw new NoRoomException(
