@@ -32,6 +32,19 @@ A thread asks each store its size once a second. On a tight disk, expired versio
 A merge is weighed by its inputs, so one that would drop most of them is refused too. A small store is now rewritten after each sweep, since nothing else would ever drop its forgotten facts.
 A claim is made up to a second after its merge starts. Another program can still fill the disk under a merge: the copy then stops once, and the merge does not start again.
 
+## Under load
+
+Two copies on disks of 1,200 MiB took uploads of 100,000 random facts, 20 MB each, until they were refused. With `store.retention = 90s` they took 48, and then 60 of 60 small writes. No copy stopped, and the status spoke from about half full.
+With 10 s, so that sweeps and their merges ran beside the uploads, no copy stopped either.
+
+At first each kind of work kept its whole reserve beyond the claims. A replica then refused an upload that would have fitted, and the peer took no writes for the 10 s of its merge. Now at most 64 MiB is kept beyond them. A replica that really has no room still holds up writes until its merge ends.
+
+## Two years with a quick clock
+
+Four nodes ran under `faketime` for 720 days, in steps of two, with `store.retention = 15s` and one restart. Each step replaced 1,500 facts, made a token, and asked a portfolio with it. No request failed, and every answer to a query of those facts was right.
+Open files stayed at 139 to 162, and threads at 60 to 63. The written peer's nodes had at most 83 MiB of stores, of which the log may take 64. Only the list of tokens and the disclosure log grew, and both have limits. The status warned of the certificates at the end.
+Only the wall clock was quick, so the daily chores, which go by the monotonic clock, did not run.
+
 ## Wrong guess
 
 I took a sweep for free of room. Removing 20,000 facts of one key and sweeping them grew the tables from 798 to 1,407 kB before the merge. So a sweep does not start unless the merge fits, and asks again at each slice.

@@ -23,3 +23,8 @@ A peer is kept only by a `Dismissal`, which is for a node that leaves the direct
 ## A possible fix
 
 Keep every removed peer that the node held, by the directory's `removals`, for its own clients' reads and backups, until the operator deletes its folder. Let such a copy be read with no partner, or offer a backup from a stopped node's folder. At the least, `authority remove` should say which nodes will stop answering, and the 404 should say that the peer was removed.
+
+## Why it is still open
+
+No fix was built. A dismissal is signed, and names one peer, so the first layout needs a new form of it that 0.4.0 can't read.
+In the others the node stays listed. It would have to hold a peer that its directory lacks, and keep that peer from the other members' queries and rights on the same node, and stop it when it comes back elsewhere. That touches the roll call, so it needs a design and a simulation of its own.

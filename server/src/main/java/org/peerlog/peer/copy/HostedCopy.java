@@ -275,11 +275,17 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     }
     long stamp = status.stamp(); // First, since a later stamp may speak of later writes.
     Checkpoint checkpoint = open.checkpoint();
-    return new Backup(nameOf(peer), checkpoint, onBothDisks(checkpoint.version()), stamp);
+    Status now = awaitBothDisks(checkpoint.version());
+    if (!now.serving()) { // It can no longer say how much of its log is on both disks.
+      checkpoint.close();
+      throw new UnavailableException("this copy has stopped serving; back up the other");
+    }
+    return new Backup(
+        nameOf(peer), checkpoint, Math.min(checkpoint.version(), now.safeVersion()), stamp);
   }
 
-  /** How much of this copy's log up to a version is on both disks, after any write under way. */
-  private long onBothDisks(long version) {
+  /** The status once any write under way, up to a version, has had time to reach both disks. */
+  private Status awaitBothDisks(long version) {
     long began = System.nanoTime();
     Status now = status();
     while (now.safeVersion() < version
@@ -288,7 +294,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
       LockSupport.parkNanos(CONFIRMATION_WAIT.toNanos() / 1000);
       now = status();
     }
-    return Math.min(version, now.safeVersion());
+    return now;
   }
 
   /**
