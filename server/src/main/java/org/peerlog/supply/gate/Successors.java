@@ -25,8 +25,8 @@ import org.peerlog.supply.gate.Coverage.Revocation;
 final class Successors {
   private final Proposal write;
 
-  /** The new numbers by their certificates. It is filled only if a revoked part needs it. */
-  private @Nullable Map<Certificate, List<Value>> byCertificate;
+  /** The new numbers' certificates by their two days. Filled only if a revoked part needs it. */
+  private @Nullable Map<List<Value>, List<Value[]>> byDays;
 
   Successors(Proposal write) {
     this.write = write;
@@ -41,7 +41,12 @@ final class Successors {
     for (Certificate each :
         Coverage.registered(write.before, write.before.facts(), revocation.part())) {
       if (each.isNamedBy(revocation)) {
-        withItsPapers.addAll(byCertificate().getOrDefault(each, List.of()));
+        for (Value[] row : byDays().getOrDefault(daysOf(each), List.of())) {
+          Fuel.spend(1, 0);
+          if (each.mayBeTo(Certificate.ofRegister(row).standard())) {
+            withItsPapers.add(row[0]);
+          }
+        }
       }
     }
     if (leaves) {
@@ -83,20 +88,24 @@ final class Successors {
     return found;
   }
 
-  private Map<Certificate, List<Value>> byCertificate() {
-    if (byCertificate == null) {
-      byCertificate = new HashMap<>();
+  private Map<List<Value>, List<Value[]>> byDays() {
+    if (byDays == null) {
+      byDays = new HashMap<>();
       for (RowCursor rows = write.staged.added(CERTIFICATE); rows.next(); ) {
-        Value[] row = rows.row();
+        Value[] row = rows.row().clone();
         if (isNew(row[0])) {
           Fuel.spend(1, RowMemory.bytesOf(row));
-          byCertificate
-              .computeIfAbsent(Certificate.ofRegister(row), _ -> new ArrayList<>())
-              .add(row[0]);
+          byDays
+              .computeIfAbsent(daysOf(Certificate.ofRegister(row)), _ -> new ArrayList<>())
+              .add(row);
         }
       }
     }
-    return byCertificate;
+    return byDays;
+  }
+
+  private static List<Value> daysOf(Certificate certificate) {
+    return List.of(certificate.from(), certificate.until());
   }
 
   private boolean isNew(Value number) {

@@ -97,7 +97,9 @@ final class WithdrawalCheck implements GateCheck {
           }
         }
         if (isOnePart && write.touched.mayChangeCertificates()) {
-          stored.forEach(each -> checkSuccessors(each, !left.contains(each), successors));
+          Stream.concat(stored.stream(), left.stream())
+              .distinct()
+              .forEach(each -> checkSuccessors(each, !left.contains(each), successors));
           stored.stream().filter(left::contains).forEach(this::checkStillHeeded);
           left.addAll(stored);
           checkRegister(pair[0], left);
