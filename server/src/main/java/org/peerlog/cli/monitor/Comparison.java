@@ -61,34 +61,47 @@ final class Comparison {
   void addPortfolio(List<FindingRow> rows, Verdict verdict, FormerBills formerBills, Asker asker)
       throws IOException {
     audits.add(new PastAudit(run, verdict.versions(), verdict.json().path("today").asText()));
-    add(AUDIT, rows, verdict.isComplete(), verdict, formerBills, asker);
+    add(AUDIT, rows, verdict, verdict, formerBills, asker);
   }
 
   /** Likewise for a recall or a screen. Only the portfolio shows all the bills that were lost. */
   void addTrace(
       String form,
       List<FindingRow> rows,
-      boolean isComplete,
+      Verdict verdict,
       Verdict portfolio,
       FormerBills formerBills,
       Asker asker)
       throws IOException {
-    add(form, rows, isComplete && isCompared(AUDIT), portfolio, formerBills, asker);
+    add(form, rows, verdict, portfolio, formerBills, asker);
+  }
+
+  /** Whether an answer has read some member at another version than the portfolio did. */
+  static boolean isLater(Verdict answer, Verdict portfolio) {
+    return answer.versions().entrySet().stream()
+        .anyMatch(
+            read ->
+                !read.getValue()
+                    .equals(portfolio.versions().getOrDefault(read.getKey(), read.getValue())));
   }
 
   /** If a further question fails, it has still added what an incomplete answer would. */
   private void add(
       String form,
       List<FindingRow> rows,
-      boolean isWhole,
+      Verdict verdict,
       Verdict portfolio,
       FormerBills formerBills,
       Asker asker)
       throws IOException {
     try {
-      if (isWhole) {
+      if (verdict.isComplete() && (form.equals(AUDIT) || isCompared(AUDIT))) {
         Losses losses = lossesOf(form);
-        List<Open> now = rows.stream().map(row -> losses.opened(row, run)).toList();
+        // A later answer may have seen into a bill that the portfolio still has as lost.
+        var lost =
+            new LostBills(isLater(verdict, portfolio) ? select(AUDIT::equals) : List.of(), run);
+        List<Open> now =
+            rows.stream().map(row -> losses.opened(row, lost.lastRunBefore(row, run))).toList();
         long lastRun = compared.getOrDefault(form, 0L);
         addAll(
             form,
@@ -164,7 +177,7 @@ final class Comparison {
   /** Whether a row says more than was known, though some of its reasons or uses may be missing. */
   private static boolean isNews(FindingRow old, FindingRow row) {
     if (!row.isAudits()) {
-      boolean mayLackASureUse = old.status().equals("affected") && !row.status().equals("affected");
+      boolean mayLackASureUse = isSure(old) && !isSure(row);
       return !mayLackASureUse;
     }
     return row.isFinding() != old.isFinding()
@@ -208,9 +221,18 @@ final class Comparison {
         unseen.add(use);
       }
     }
-    return unseen.isEmpty() && !sight.mayHaveMoreUses(old, now.row())
-        ? now
-        : now.with(now.row().alsoIn(unseen), old.seen());
+    if (unseen.isEmpty() && !sight.mayHaveMoreUses(old, now.row())) {
+      return now;
+    }
+    FindingRow row = now.row().alsoIn(unseen);
+    boolean mayHideASureUse = !unseen.isEmpty() && row.isNotice() && isSure(old.row());
+    return now.with(
+        mayHideASureUse ? row.withStatus(old.row().status()) : row,
+        Math.min(old.seen(), now.seen()));
+  }
+
+  private static boolean isSure(FindingRow notice) {
+    return notice.status().equals("affected");
   }
 
   private static List<Open> seenBy(String form, List<Open> rows) {

@@ -269,6 +269,11 @@ record FindingRow(
         form, part, maker, about, status, reasons, expires, result, note, gap, products);
   }
 
+  FindingRow withStatus(String status) {
+    return new FindingRow(
+        form, part, maker, about, status, reasons, expires, result, note, gap, products);
+  }
+
   FindingRow alsoIn(List<String> more) {
     if (more.isEmpty() || more.equals(products)) {
       return this;

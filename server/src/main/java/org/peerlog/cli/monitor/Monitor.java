@@ -210,12 +210,7 @@ public final class Monitor {
             .map(Digest.Untraced::of)
             .toList();
     comparison.addTrace(
-        RECALLS,
-        recalls.rows,
-        recalls.verdict.isComplete(),
-        reached,
-        formerBills(reached),
-        questions);
+        RECALLS, recalls.rows, recalls.verdict, reached, formerBills(reached), questions);
   }
 
   private void screen(String topic, Verdict reached) throws IOException {
@@ -225,7 +220,7 @@ public final class Monitor {
     comparison.addTrace(
         FindingRow.screenOf(topic),
         screen.rows,
-        screen.verdict.isComplete(),
+        screen.verdict,
         reached,
         formerBills(reached),
         questions);
@@ -240,12 +235,7 @@ public final class Monitor {
   private Traced trace(Query form, Function<Answer, List<FindingRow>> reader, Verdict reached)
       throws IOException {
     Traced latest = askAndKeep(form.signed(), reader);
-    boolean isLater =
-        latest.verdict.versions().entrySet().stream()
-            .anyMatch(
-                read ->
-                    !read.getValue()
-                        .equals(reached.versions().getOrDefault(read.getKey(), read.getValue())));
+    boolean isLater = Comparison.isLater(latest.verdict, reached);
     Traced traced =
         isLater && reached.isComplete() && latest.rows.stream().anyMatch(FindingRow::isUnread)
             ? askAndKeep(form.repeating(reached).signed(), reader)
