@@ -275,3 +275,16 @@ Nothing was deleted: this door does not replace `Crowd`, `SlowStart` or `Refused
 5. **Not begun:** a query that loses its memory gets 429 at any age; reads at a cold or woken node (B571, B248, B1800); B85, B632 and B1970; floods (B642, B1113); B111 and B2881. The pace may refuse more of a burst that fits and allows under 6.4 s, and `bursts.py` was not run.
 
 No excuse has left `expected.py`. `three-copies` and `network` had no violation, but each ran only once.
+
+### Both were undone
+
+Trained releases of 55954b78 and of f1e5ff5e then ran in turns on another host, with `storm` (seed 9512) and `restart` (seed 9513) side by side, on six cores each. That host was not quiet either: the old build alone varied fourfold.
+
+| misses; answers | `storm`, 55954b78 | `storm`, f1e5ff5e | `restart`, 55954b78 | `restart`, f1e5ff5e |
+|---|---|---|---|---|
+| 1 | 2; 3,576 | 50; 141 | 43; 29 | 1,042; 0 |
+| 2 | 32; 897 | 4; 277 | 1,041; 12 | 225; 0 |
+| 3 | 47; 1,853 | 1; 762 | 466; 29 | 7; 0 |
+
+The new build served fewer answers in every pair, and `overload/overload_by_one_token.py` failed once for its goodput. To refuse more is no fix, so the rank (58516eb5, with its case in 526f9a38), and the pace with the parser's timer (1489418c), were reverted.
+The two builds differ in much else, so these runs do not show which change lost the answers. Measure each of those commits alone, on quiet cores, before it comes back.

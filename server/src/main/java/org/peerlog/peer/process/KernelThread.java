@@ -1,32 +1,20 @@
 package org.peerlog.peer.process;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** One of this process's threads, as Linux sees it. Of one that has ended, nothing is true. */
 public record KernelThread(int id) {
   private static final Path THREADS = Path.of("/proc/self/task");
 
-  /** Counted from the end of the thread's name. */
-  private static final int NICENESS_FIELD = 17;
-
-  private static final int STATE_FIELD = 1;
   private static final String RUNNABLE = "R";
   private static final String AWAITS_DISK = "D";
-  private static final String LAST_RANK = "19";
-
-  /** On Linux, that means one thread. */
-  private static final int PRIO_PROCESS = 0;
 
   /** Null on other systems. For a virtual thread, its present carrier. */
   static @Nullable KernelThread current() {
@@ -68,34 +56,11 @@ public record KernelThread(int id) {
     return read("wchan").contains("futex");
   }
 
-  /** From -20, which goes first, to 19. */
-  int niceness() {
-    return Integer.parseInt(statField(NICENESS_FIELD, LAST_RANK));
-  }
-
-  /** Does nothing if that would raise its priority further than this process may. */
-  @SuppressWarnings("restricted") // The launcher enables native access, for RocksDB too.
-  void setNiceness(int niceness) {
-    try {
-      Linker linker = Linker.nativeLinker();
-      linker
-          .downcallHandle(
-              linker.defaultLookup().findOrThrow("setpriority"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-          .invoke(PRIO_PROCESS, id, niceness);
-    } catch (Throwable e) {
-      LoggerFactory.getLogger(KernelThread.class).debug("a thread keeps its priority", e);
-    }
-  }
-
+  /** It follows the thread's name. Empty if the thread has ended. */
   private String state() {
-    return statField(STATE_FIELD, "");
-  }
-
-  private String statField(int number, String ifEnded) {
     String line = read("stat");
     String[] fields = line.substring(line.lastIndexOf(')') + 1).split(" ", -1);
-    return fields.length > number ? fields[number] : ifEnded;
+    return fields.length > 1 ? fields[1] : "";
   }
 
   private String read(String file) {

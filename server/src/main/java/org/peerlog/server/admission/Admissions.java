@@ -8,7 +8,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -45,6 +44,12 @@ public final class Admissions implements Queries {
 
   /** A forecast comes and goes, so load is taken to last for this long after a sign of it. */
   private static final long LOADED_MILLIS = 3000;
+
+  /** A query with less time than this has used a quarter of it by its last chance. */
+  private static final long SHORT_DEADLINE_MILLIS = 3200;
+
+  /** The same, in a crowd at a restarted node, whose first answers take seconds. */
+  private static final long SHORT_COLD_DEADLINE_MILLIS = 2 * SHORT_DEADLINE_MILLIS;
 
   /** Behind a fault, even the queries of a light load pile up, though not to so many. */
   static final int CROWD_QUERIES = 16;
@@ -106,7 +111,6 @@ public final class Admissions implements Queries {
   private final WaitingList waiting;
   private final Bookings bookings;
   private final BulkArrivals bulk = new BulkArrivals();
-  private final Pace pace;
   private final Counter refused;
   private final Counter withdrawn;
   private final Map<Reason, Counter> refusalsByReason = new EnumMap<>(Reason.class);
@@ -135,7 +139,6 @@ public final class Admissions implements Queries {
     book = new Book(workers, host.nowMillis());
     waiting = new WaitingList(book);
     unstarted = new StartQueue(workers);
-    pace = new Pace(running.values(), workers);
     bookings = new Bookings(node, book, waiting, hubs, host);
     refused =
         Counter.builder("peerlog.query.refused")
@@ -183,13 +186,6 @@ public final class Admissions implements Queries {
     loadedUntil = coldCrowdUntil;
   }
 
-  @Override
-  public boolean refusesUnready(Duration age, Duration allowed) {
-    return age.toMillis() < RunningQuery.TOO_LATE_MILLIS
-        && allowed.toMillis() < Pace.LONGEST_DEADLINE_MILLIS
-        && (hasLatelySeenLoad() || waiting.isOverloaded(host.nowMillis()));
-  }
-
   private void arrive(RunningQuery query, long now) {
     int patience = Account.patienceOf(query.deadline - query.askedAt);
     Account account = book.accountOf(query.asker, QueryShape.of(query.question), patience, now);
@@ -213,8 +209,6 @@ public final class Admissions implements Queries {
       ticket.refuse(Reason.BACKLOG, now);
     } else if (!isBystander && keepers.stream().anyMatch(each -> each.isPausedFor(ticket, now))) {
       ticket.refuse(Reason.KEEPER_FULL, now);
-    } else if (!isBystander && pace.wouldStartInVain(query, unstarted.size(), isLoaded(now), now)) {
-      ticket.refuse(Reason.ORIGIN_FULL, now);
     } else if (isColdAndBehind(query, now)) {
       ticket.refuse(Reason.COLD, now);
     } else {
@@ -351,27 +345,11 @@ public final class Admissions implements Queries {
    * Under load, a query that allows only a few seconds has no time to make up for a slow start.
    */
   private boolean wasBookedInError(RunningQuery query, boolean isLoaded, long now) {
-    // In a crowd at a restarted node, the first answers take seconds.
-    long shortMillis =
-        now < coldCrowdUntil ? Pace.LONGEST_DEADLINE_MILLIS : Pace.SHORT_DEADLINE_MILLIS;
+    long shortMillis = now < coldCrowdUntil ? SHORT_COLD_DEADLINE_MILLIS : SHORT_DEADLINE_MILLIS;
     Account account = query.ticket().account;
     return (account.isUntried() && (query.wasStarved || account.isBehindAnOutranked(query.askedAt)))
         || query.ticket().isOneTooMany(now)
-        || (isLoaded && query.allowedMillis() < shortMillis)
-        || isBeyondThePace(query, now);
-  }
-
-  /**
-   * A query is judged so only once, or chance would leave some refusals to the last moment. Queries
-   * that have only gathered behind a silent node are no crowd.
-   */
-  private boolean isBeyondThePace(RunningQuery query, long now) {
-    boolean isFirstLook = !query.isPaced;
-    query.isPaced = true;
-    return isFirstLook
-        && pace.isTooSlowFor(query, running.containsKey(query.id) ? 0 : unstarted.size(), now)
-        && (now < loadedUntil || waiting.isOverloaded(now) || !bookings.isAnyNodeSilent())
-        && !query.ticket().isBesideAFlood();
+        || (isLoaded && query.deadline - query.askedAt < shortMillis);
   }
 
   private boolean isThreatened(RunningQuery query, boolean isLoaded, long now) {
@@ -391,7 +369,6 @@ public final class Admissions implements Queries {
 
   private void count(Reason reason) {
     refused.increment();
-    pace.refused(host.nowMillis());
     requireNonNull(refusalsByReason.get(reason)).increment();
   }
 
@@ -421,9 +398,6 @@ public final class Admissions implements Queries {
     update(
         now -> {
           query.ticket().account.shape.isSpread |= nodes > 1;
-          if (verdict.isComplete()) {
-            pace.answered(query, now);
-          }
           quickQueries +=
               now - query.askedAt < QUICK_SHARE * (query.deadline - query.askedAt) ? 1 : 0;
           // The tick that would have refused it may be late.

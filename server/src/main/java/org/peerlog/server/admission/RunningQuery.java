@@ -31,8 +31,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   private static final int FEW_NODES = 4;
 
+  private static final long LAST_CHANCE_MILLIS = 750;
   private static final long WARNED_MILLIS = 850;
-  static final long TOO_LATE_MILLIS = 950;
+  private static final long TOO_LATE_MILLIS = 950;
 
   final long id;
   final Question question;
@@ -63,9 +64,6 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
   long startedAt;
   long startedWithMicros;
   boolean countsAsSmall;
-
-  /** Whether it has been judged by the {@link Pace}. */
-  boolean isPaced;
 
   /** For how long of its time this node has had signs of load. */
   long loadedMillis;
@@ -103,13 +101,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
     return new Queries.Busy(Duration.ofMillis(millis));
   }
 
-  long allowedMillis() {
-    return deadline - askedAt;
-  }
-
   /** Whether its first second is nearly over, and a refusal could still reach its client in it. */
   boolean isAtLastChance(long now) {
-    return now - askedAt >= Queries.LAST_CHANCE_MILLIS && !countsAsAdmitted(now);
+    return now - askedAt >= LAST_CHANCE_MILLIS && !countsAsAdmitted(now);
   }
 
   boolean countsAsAdmitted(long now) {
@@ -118,14 +112,9 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   /** Whether it has spent over a third of its time under load, or waiting for other queries. */
   boolean isHeldUp(long now) {
-    return wasStarved || hasQueued(now) || 3 * loadedMillis > now - askedAt;
-  }
-
-  /** Whether it has spent over a third of its time waiting for other queries. */
-  boolean hasQueued(long now) {
     // Others measured its queues, so they are not believed beyond what this node's clock allows.
     long lost = startedAt - askedAt + Math.min(load.queuedMillis(), now - startedAt);
-    return 3 * lost > now - askedAt;
+    return wasStarved || 3 * Math.max(lost, loadedMillis) > now - askedAt;
   }
 
   /**

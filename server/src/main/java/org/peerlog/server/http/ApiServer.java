@@ -13,7 +13,6 @@ import io.vertx.core.http.Http1ServerConfig;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.ServerSSLOptions;
@@ -31,7 +30,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.Queries;
-import org.peerlog.peer.process.FirstRank;
 import org.peerlog.peer.process.Ports;
 import org.peerlog.peer.trust.Credentials;
 import org.peerlog.server.http.exchange.BodyStream;
@@ -95,8 +93,6 @@ public final class ApiServer implements AutoCloseable {
                             .setClassPathResolvingEnabled(false)
                             .setFileCachingEnabled(false)))
             .build();
-    ((VertxInternal) vertx).eventLoopGroup().forEach(FirstRank::admit);
-    ((VertxInternal) vertx).acceptorEventLoopGroup().forEach(FirstRank::admit);
     var resources =
         new Resources(
             services.memory(), background, new FairSemaphore(limits.threads()), services.metrics());

@@ -56,13 +56,11 @@ final class Crowd implements UnreadRefusals.Policy {
     if (slowStart != null && slowStart.refuses(waitedMillis, now)) {
       return true;
     }
-    boolean isInACrowd = isInACrowd(sender, waitedMillis, now);
-    lastsUntil = isInACrowd ? now + RETURN_MILLIS : lastsUntil;
-    boolean refuses = isInACrowd || refusedTokens.refuses(sender, now);
-    if (refuses && slowStart != null) {
-      slowStart.refusedOtherwise(now);
+    if (isInACrowd(sender, waitedMillis, now)) {
+      lastsUntil = now + RETURN_MILLIS;
+      return true;
     }
-    return refuses;
+    return refusedTokens.refuses(sender, now);
   }
 
   @Override

@@ -86,8 +86,7 @@ final class Routes {
     this.resources = resources;
     this.gate = new Gate(services);
     var bodies = new Bodies(limits.bodyBytes());
-    var checker =
-        new QueryChecker(bodies, services.queries(), services.savedQueries(), services.directory());
+    var checker = new QueryChecker(bodies, services.savedQueries(), services.directory());
     var writes = new WriteRoutes(bodies, services.directory());
     var queries =
         new QueryRoutes(services.queries(), checker, services.signer(), limits, services.metrics());

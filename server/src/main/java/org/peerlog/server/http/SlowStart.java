@@ -25,7 +25,6 @@ final class SlowStart {
   private final Runnable onRefusal;
   private final long listeningSince;
   private final ReadingBudget budget = new ReadingBudget(TIME_PER_READING);
-  private boolean hasMetACrowd;
   private long lastsUntil = Long.MIN_VALUE;
 
   SlowStart(IntSupplier connections, Runnable onRefusal, long listeningSince) {
@@ -48,20 +47,11 @@ final class SlowStart {
     return refuses;
   }
 
-  /** A loop that keeps up refuses its crowd by other rules, but the node is just as cold. */
-  void refusedOtherwise(long now) {
-    hasMetACrowd |= now - listeningSince < FIRST_MILLIS && connections.getAsInt() > FEW_CONNECTIONS;
-    if (hasMetACrowd && now - listeningSince < LONGEST_MILLIS) {
-      onRefusal.run();
-    }
-  }
-
   void wasRead(double tookMillis, long now) {
     budget.spend(tookMillis, now);
   }
 
   private void prolong(long now) {
-    hasMetACrowd = true;
     lastsUntil = Math.min(now + CALM_MILLIS, listeningSince + LONGEST_MILLIS);
   }
 }

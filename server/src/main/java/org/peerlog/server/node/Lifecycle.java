@@ -13,7 +13,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.peer.process.Failures;
-import org.peerlog.peer.process.FirstRank;
 import org.peerlog.peer.process.LowPriority;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +37,6 @@ final class Lifecycle {
 
   /** Call it before the node starts. */
   static Lifecycle takeOver() {
-    FirstRank.establish();
     LowPriority.lowerOptimizingCompiler();
     var process = new Lifecycle();
     System.setErr(new PrintStream(process.log, true, System.err.charset()));

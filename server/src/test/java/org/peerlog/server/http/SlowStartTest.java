@@ -50,18 +50,6 @@ class SlowStartTest {
   }
 
   @Test
-  void admissionHearsOfACrowdThatTheLoopKeepsUpWith() {
-    for (; now < 10_000; now += 5) {
-      if (restarted.refuses(1, /* waitedMillis= */ 0, now)) {
-        refused++;
-      } else {
-        restarted.wasRefused(1, now);
-      }
-    }
-    assertThat(reported).isPositive().isEqualTo(refused);
-  }
-
-  @Test
   void aLastingFloodDoesNotKeepTheSlowStartGoing() {
     serve(restarted, 15_000, 5);
     reported = 0;

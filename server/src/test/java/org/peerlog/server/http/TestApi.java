@@ -124,17 +124,7 @@ final class TestApi implements AutoCloseable {
             TwoCopies.DIRECTORY.nodes().getFirst(),
             () -> TwoCopies.DIRECTORY,
             copies::get,
-            new Queries() {
-              @Override
-              public CompletionStage<Admission> admit(Question question) {
-                return TestApi.this.admit(question);
-              }
-
-              @Override
-              public boolean refusesUnready(Duration age, Duration allowed) {
-                return isBusy;
-              }
-            },
+            this::admit,
             memory,
             new Services.Access(
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),

@@ -5,9 +5,6 @@ import java.util.concurrent.CompletionStage;
 
 /** Where a node takes questions. Any thread may call; nothing blocks. */
 public interface Queries {
-  /** At this age a query is refused or kept, so that a refusal reaches it in its first second. */
-  long LAST_CHANCE_MILLIS = 750;
-
   /**
    * Decides at once unless the node is busy. Then the question may wait its turn, for most of its
    * time.
@@ -16,15 +13,6 @@ public interface Queries {
 
   /** A restarted node is refusing a crowd unread, so the queries that get here are under load. */
   default void noteColdCrowd() {}
-
-  /**
-   * Whether to refuse a query that has reached its last chance and is not yet ready to be admitted.
-   *
-   * @param allowed from its arrival to its deadline
-   */
-  default boolean refusesUnready(Duration age, Duration allowed) {
-    return false;
-  }
 
   sealed interface Admission {}
 

@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.engine.api.Missing;
-import org.peerlog.datalog.engine.api.Queries;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.error.InvalidException;
@@ -50,7 +49,6 @@ public final class QueryChecker {
   private static final long COPIES_WHILE_PARSING = 8;
 
   private final Bodies bodies;
-  private final Queries queries;
   private final JsonNode savedQueries;
   private final Supplier<Directory> directory;
 
@@ -65,9 +63,7 @@ public final class QueryChecker {
    */
   private record Attempt(QueryRequest request, @Nullable CheckedQuery checked) {}
 
-  public QueryChecker(
-      Bodies bodies, Queries queries, JsonNode savedQueries, Supplier<Directory> directory) {
-    this.queries = queries;
+  public QueryChecker(Bodies bodies, JsonNode savedQueries, Supplier<Directory> directory) {
     this.bodies = bodies;
     this.savedQueries = savedQueries;
     this.directory = directory;
@@ -178,12 +174,7 @@ public final class QueryChecker {
     if (request.toSign() != null && CsvAnswer.isWanted(call)) {
       throw Refusal.invalid("CSV has no place for a signature; ask for JSON");
     }
-    return LastChance.during(
-        read(call, request, isOnlyRun),
-        call.exchange(),
-        request.deadline(),
-        queries,
-        read -> read.compose(attempt -> proceed(call, attempt, use).mapEmpty()));
+    return read(call, request, isOnlyRun).compose(attempt -> proceed(call, attempt, use));
   }
 
   private CheckedQuery sound(

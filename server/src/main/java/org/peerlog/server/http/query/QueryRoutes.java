@@ -56,12 +56,18 @@ public final class QueryRoutes {
         checked ->
             switch (checked) {
               case CheckedQuery.Sound sound ->
-                  LastChance.during(
-                      sound.prepare(call, sound.askedIn(call)),
-                      call.exchange(),
-                      sound.request().deadline(),
-                      queries,
-                      prepared -> runWhen(prepared, call, sound));
+                  sound
+                      .prepare(call, sound.askedIn(call))
+                      .compose(
+                          _ -> run(call, sound).mapEmpty(),
+                          failure ->
+                              failure instanceof DeadlineException late
+                                  ? UnreadAnswer.send(
+                                          call,
+                                          QueryChecker.late(sound.request(), sound.columns(), late),
+                                          streams)
+                                      .mapEmpty()
+                                  : Future.failedFuture(failure));
               case CheckedQuery.Unread unread -> UnreadAnswer.send(call, unread, streams);
             });
   }
@@ -74,17 +80,6 @@ public final class QueryRoutes {
   public Future<?> explain(Call call) {
     call.exchange().strandedWhen(call.copy()::isStuck);
     return checker.checkSound(call, checked -> describe(call, checked));
-  }
-
-  private Future<?> runWhen(Future<?> prepared, Call call, CheckedQuery.Sound sound) {
-    return prepared.compose(
-        _ -> run(call, sound).mapEmpty(),
-        failure ->
-            failure instanceof DeadlineException late
-                ? UnreadAnswer.send(
-                        call, QueryChecker.late(sound.request(), sound.columns(), late), streams)
-                    .mapEmpty()
-                : Future.failedFuture(failure));
   }
 
   private Future<?> run(Call call, CheckedQuery.Sound checked) {

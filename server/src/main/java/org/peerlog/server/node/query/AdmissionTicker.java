@@ -1,11 +1,7 @@
 package org.peerlog.server.node.query;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import org.peerlog.peer.process.FirstRank;
 import org.peerlog.server.admission.Admissions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,39 +16,36 @@ final class AdmissionTicker implements AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
 
   private final Admissions admissions;
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("admission").daemon().factory());
-  private volatile @Nullable Thread resting;
+  private final Thread thread = Thread.ofPlatform().name("admission").daemon().unstarted(this::run);
+  private volatile boolean isResting;
 
   AdmissionTicker(Admissions admissions) {
     this.admissions = admissions;
   }
 
   void start() {
-    FirstRank.admit(thread);
-    thread.execute(this::run);
+    thread.start();
   }
 
   /** An idle node does not tick until this is called. */
   void resume() {
-    if (resting instanceof Thread sleeper) {
-      LockSupport.unpark(sleeper);
+    if (isResting) {
+      LockSupport.unpark(thread);
     }
   }
 
   @Override
   public void close() {
-    thread.shutdownNow();
+    thread.interrupt();
   }
 
   private void run() {
-    while (!thread.isShutdown()) {
-      // Set first, so that a query that arrives during the check wakes us.
-      resting = Thread.currentThread();
+    while (!thread.isInterrupted()) {
+      isResting = true; // Set first, so that a query that arrives during the check wakes us.
       if (!admissions.needsTicks()) {
         LockSupport.park();
       }
-      resting = null;
+      isResting = false;
       LockSupport.parkNanos(TICK_NANOS);
       tick();
     }
@@ -62,7 +55,7 @@ final class AdmissionTicker implements AutoCloseable {
     try {
       admissions.tick();
     } catch (Throwable error) {
-      if (!thread.isShutdown()) {
+      if (!thread.isInterrupted()) {
         // Otherwise the node would answer pings, and leave waiting queries without a reply.
         log.error("Admission met a bug, so this node stops and its partners take over", error);
         Runtime.getRuntime().halt(1);

@@ -7,7 +7,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -181,11 +180,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   @Override
   public CompletionStage<Admission> admit(Question question) {
     return admissions.admit(question);
-  }
-
-  @Override
-  public boolean refusesUnready(Duration age, Duration allowed) {
-    return admissions.refusesUnready(age, allowed);
   }
 
   @Override
