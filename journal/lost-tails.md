@@ -17,7 +17,7 @@ A file is refused if it begins as the last did, is shorter, has lost the line wi
 | Find the last row at the node, by its line's number | Summed lines keep their first number, and it takes a pass over the upload |
 | Keep the ends beside the store | A new primary would not have them |
 
-The ends are saved only with a write that changes something else, so that a reordered file still changes nothing. After an upgrade, the guard begins with the first such sync.
+An end is saved whenever it differs from the stored one. At first that took a write that changed something else, so that a reordered file wrote no row. The next file was then compared with an older one ([B3585](bugs/B3585-cut-after-a-reordered-file-passes.md)). After an upgrade, the guard begins with the first sync.
 
 A cut inside the last row needs nothing kept: the file has no last line break, and its last row is the start of a stored one.
 
@@ -36,4 +36,4 @@ The 26 are the price of [refusing rows that nothing reads](unread-rows.md). Rele
 
 ## What is left
 
-A cut on a night when the file also has a new line, or begins with another, still needs a manifest.
+A cut on a night when the file also has a new line, or begins with another, still needs a manifest. So does one that takes only lines which a node of 0.4.0 added, since that keeps no ends.

@@ -1,11 +1,8 @@
 # B3585: a cut file of bills is taken if the last file changed nothing
 
-- Status: open
+- Status: mended
 - Promises: P158, P210
-- Tests: lots/cut_after_a_reordered_file_passes.py
-- Kind: false-pass
-- Symptom: A night's bill has the same lines in another order. The next night's is just the start of it, and is taken with no `--allow-removals`, so a recalled part goes and `recalls` passes.
-- Workaround: A manifest or a closing line.
+- Tests: CutFilesTest, lots/cut_after_a_reordered_file_passes.py
 
 ## How it showed
 
@@ -20,6 +17,8 @@ An independent test of the fixes found it at bfc84282, in every run.
 
 `LostTailCheck` saves a file's end only with a write that changes something else, so it compares with an older file.
 
-## A possible fix
+## How it was mended
 
-Save an end that differs from the stored one, even if no fact changes. Or state the limit in the interface and the manual.
+A file's end is saved whenever it differs from the stored one. Every write raises the version anyway, and the reply counts only the client's own relations, so neither changes. A reordered file now rewrites its end in `imported`. The same file again still writes no row.
+
+The sync under 0.4.0 is not mended: that release keeps no ends, so the node compares with the last file that a later release took.

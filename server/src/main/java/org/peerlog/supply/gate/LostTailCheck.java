@@ -47,7 +47,6 @@ final class LostTailCheck implements GateCheck {
   public void check(Proposal write, LoadNotes notes) {
     Map<String, Upload> files = filesOf(write.request);
     if (!Provenance.isDeclaredIn(write.after.rules())
-        || write.staged.relations().stream().noneMatch(write.staged::changes)
         || (files.isEmpty() && (!write.staged.removed(BOM).next() || write.after.hasRows(BOM)))) {
       return;
     }

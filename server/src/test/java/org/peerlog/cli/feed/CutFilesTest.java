@@ -94,9 +94,19 @@ class CutFilesTest {
   }
 
   @Test
-  void aReorderedFileChangesNothing() throws IOException {
+  void aReorderedFileChangesNoLineButIsTheLastFile() throws IOException {
+    List<String> bill = acme.bill();
+    assertThat(acme.file("bom.csv", BOM + PIN + START + LATCH).run("sync").expect(0).out())
+        .contains("(0 added, 0 removed)");
+    assertThat(acme.bill()).isEqualTo(bill);
+    assertThat(acme.file("bom.csv", BOM + PIN + START).refusal("sync"))
+        .contains("of LATCH in DOOR");
+  }
+
+  @Test
+  void theSameFileChangesNothing() throws IOException {
     List<String> kept = acme.rows("?- imported(A, P, S, Q, D).");
-    acme.file("bom.csv", BOM + PIN + START + LATCH).run("sync").expect(0);
+    acme.file("bom.csv", WHOLE).run("sync").expect(0);
     assertThat(acme.rows("?- imported(A, P, S, Q, D).")).isEqualTo(kept);
   }
 }
