@@ -18,6 +18,19 @@ Twins are those of the revocations: one skeleton, or a pair of the table of part
 
 A notice's lot is compared with the peer's own lots of that part. `PrefixSearch` now also searches a later column of an index, so that reads few of them.
 
+## Lines that have left the bills
+
+Recalls come to a lost line through the lots that were made before, so notices are judged by those lines too. Declarations and inputs are not.
+A lost line is the weakest way to reach a part, so any twin in use outranks it. It also outranks a twin that is in no bill, since a list does not change what the lots hold.
+
+| how to find a part's lost lines | outcome |
+|---|---|
+| Read the rows that the walks use | They begin with the change and the assembly, and the table has one index. Each write of notices would sort all of it. Not built |
+| A second index | It needs new standard rules, and members under those of 0.4.0 would lack it. Not built |
+| **One more row, which begins with the part** | Chosen. A lookup is one seek |
+
+An own part that gets a wholly new number now looks like one that was replaced, so its notice may stay behind, where it counts for the earlier lots. That is as for another maker's part.
+
 ## Lots that name no lot
 
 `N/A`, `0` and `False` counted as lots that no notice names.

@@ -1,11 +1,8 @@
 # B3584: a notice for a part that has left the bills is not checked against it
 
-- Status: open
+- Status: mended
 - Promises: P244, P245
-- Tests: lots/notice_for_a_lost_line_is_not_checked.py
-- Kind: false-pass
-- Symptom: A shipped lot holds a lost line, `00417` of Alder. A notice for `417`, or for `ALDER`, is taken and `recalls` passes. A right notice for a lost own part is refused as one that "would never be read".
-- Workaround: Keep an own part in `part`. Check the spelling of a non-member's by hand.
+- Tests: UnreadRowsTest, RandomUnreadRowsTest, lots/notice_for_a_lost_line_is_not_checked.py
 
 ## How it showed
 
@@ -20,6 +17,7 @@ An independent test of the fixes found it at bfc84282, in every run.
 
 `KnownParts.reach` and `search` do not read the lost lines in `lot_spelling`, which the walks do.
 
-## A possible fix
+## How it was mended
 
-Add the lost lines to `PAST_PLACES`, with their suppliers, as `MENTIONED`.
+`LostLines` finds the lost lines by their part, those of the write in hand too, and `KnownParts` gives them to the checks of notices. See [the design](../unread-rows.md#lines-that-have-left-the-bills).
+It costs one more row of `lot_spelling` for each part and supplier that leaves a bill.

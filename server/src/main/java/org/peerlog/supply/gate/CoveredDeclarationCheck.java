@@ -46,7 +46,7 @@ final class CoveredDeclarationCheck implements GateCheck {
                     ? RowMemory.bytesOf(star.row())
                     : 0));
     if (!stars.isEmpty()) {
-      new Run(write, new KnownParts(write.request, write.after), stars, notes).checkAll();
+      new Run(write, KnownParts.after(write, TraceTable.DECLARATION), stars, notes).checkAll();
     }
   }
 
@@ -75,7 +75,7 @@ final class CoveredDeclarationCheck implements GateCheck {
             write, (buyers, makers) -> twins.add(new Value[] {buyers, makers}, null));
       }
       var rows = new KeyGroups(lost.sorted());
-      var before = new KnownParts(write.request, write.before);
+      var before = KnownParts.before(write, TraceTable.DECLARATION);
       for (var pairs = new KeyGroups(twins.sorted()); pairs.hasNext(); ) {
         List<StagedRow> ofPart = rows.take(pairs.key());
         List<Value> others =

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
 
 /** Says by which way a recall or a screen could come to a part, under one name for its maker. */
-record KnownParts(LoadRequest request, PeerState peer) {
+record KnownParts(LoadRequest request, PeerState peer, LostLines lost) {
   /** A column whose values are parts that a walk may come to. */
   record Place(String relation, int column) {}
 
@@ -40,6 +40,8 @@ record KnownParts(LoadRequest request, PeerState peer) {
     NONE,
     /** The peer has it only from members, so walks ask those, and not the peer. */
     BOUGHT,
+    /** It has left the bills, and earlier lots contain it. */
+    FORMER,
     SHIPPED,
     /** It is raw, or was an input. */
     MENTIONED,
@@ -49,7 +51,7 @@ record KnownParts(LoadRequest request, PeerState peer) {
     CURRENT;
 
     boolean isReached() {
-      return compareTo(SHIPPED) >= 0;
+      return compareTo(FORMER) >= 0;
     }
 
     boolean isBelow(Reach other) {
@@ -57,13 +59,37 @@ record KnownParts(LoadRequest request, PeerState peer) {
     }
   }
 
-  /** The peer's own name also stands for each non-member that it buys the part from. */
+  /** For the rows of one table. Only notices are judged by lines that have left the bills. */
+  static KnownParts before(Proposal write, TraceTable table) {
+    LostLines lost = table == TraceTable.NOTICE ? LostLines.before(write) : LostLines.NONE;
+    return new KnownParts(write.request, write.before, lost);
+  }
+
+  static KnownParts after(Proposal write, TraceTable table) {
+    LostLines lost = table == TraceTable.NOTICE ? LostLines.after(write) : LostLines.NONE;
+    return new KnownParts(write.request, write.after, lost);
+  }
+
   Reach reach(Value part, Value maker) {
+    Reach reach = reachWithoutLostLines(part, maker);
+    return !reach.isReached() && wasInABill(part, maker) ? Reach.FORMER : reach;
+  }
+
+  boolean wasInABill(Value part, Value maker) {
+    return lost.suppliersOf(part).stream().anyMatch(suppliersMeantBy(maker));
+  }
+
+  /** The peer's own name also stands for each non-member that it buys the part from. */
+  private Predicate<Value> suppliersMeantBy(Value maker) {
+    return maker.equals(request.self()) ? supplier -> !isAsked(supplier) : maker::equals;
+  }
+
+  private Reach reachWithoutLostLines(Value part, Value maker) {
     boolean isOwn = maker.equals(request.self());
     if (isOwn && (peer.has(BOM, part) || peer.has(PRODUCT, part) || peer.has(COMING_LINE, part))) {
       return Reach.CURRENT;
     }
-    Predicate<Value> isMeant = isOwn ? supplier -> !isAsked(supplier) : maker::equals;
+    Predicate<Value> isMeant = suppliersMeantBy(maker);
     if (peer.valuesBeside(BOM, 1, part, 2).stream().anyMatch(isMeant)
         || peer.valuesBeside(COMING_LINE, 1, part, 2).stream().anyMatch(isMeant)) {
       return Reach.CURRENT;
@@ -128,5 +154,6 @@ record KnownParts(LoadRequest request, PeerState peer) {
         }
       }
     }
+    lost.search(mayBegin, action);
   }
 }

@@ -35,8 +35,8 @@ final class NoticeMakerCheck implements GateCheck {
       return;
     }
     var members = new MemberNames(write.request.directory());
-    var before = new KnownParts(write.request, write.before);
-    var after = new KnownParts(write.request, write.after);
+    var before = KnownParts.before(write, TraceTable.NOTICE);
+    var after = KnownParts.after(write, TraceTable.NOTICE);
     new TraceSubjects(write, TraceTable.NOTICE)
         .forEach(
             subject -> {
@@ -66,6 +66,7 @@ final class NoticeMakerCheck implements GateCheck {
       return null;
     }
     Set<Value> suppliers = known.suppliersOf(subject.part());
+    suppliers.addAll(known.lost().suppliersOf(subject.part()));
     for (Value supplier : suppliers) {
       if (LookAlikes.areNear(maker.toString(), supplier.toString())
           && !(known.request().isMember(maker) && known.request().isMember(supplier))

@@ -46,8 +46,8 @@ final class RespeltParts {
     this.table = table;
     this.notes = notes;
     subjects = new TraceSubjects(write, table);
-    before = new KnownParts(write.request, write.before);
-    after = new KnownParts(write.request, write.after);
+    before = KnownParts.before(write, table);
+    after = KnownParts.after(write, table);
     moved = write.staged.newSorter();
     unknown = write.staged.newSorter();
     spellings = LookAlikes.bySkeleton(write.staged);
@@ -144,9 +144,12 @@ final class RespeltParts {
         || write.after.find(BOM, 1, twin, line -> replaces(line, subject)) != null;
   }
 
+  /** Earlier lots hold a twin that has left the bills, whatever the lists say. */
   private static boolean isShadowed(KnownParts known, Subject subject, Value twin) {
+    Reach reach = known.reach(subject.part(), subject.maker());
     Reach ofTwin = known.reach(twin, subject.maker());
-    return ofTwin.isReached() && known.reach(subject.part(), subject.maker()).isBelow(ofTwin);
+    return (ofTwin.isReached() && reach.isBelow(ofTwin))
+        || (reach != Reach.CURRENT && known.wasInABill(twin, subject.maker()));
   }
 
   /** Whether a new line has the twin where the part was, which may yet stay in other bills. */

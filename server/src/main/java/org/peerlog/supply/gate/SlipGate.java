@@ -46,6 +46,7 @@ public final class SlipGate {
       Stream.of(
               Stream.of(
                   new BillHistory(),
+                  new LostLines.Keeper(),
                   new TraceTablesCheck(),
                   new CoveredDeclarationCheck(),
                   new TopicCheck()),

@@ -51,8 +51,8 @@ record UnreadRowCheck(TraceTable table) implements GateCheck {
       this.write = write;
       this.table = table;
       this.notes = notes;
-      before = new KnownParts(write.request, write.before);
-      after = new KnownParts(write.request, write.after);
+      before = KnownParts.before(write, table);
+      after = KnownParts.after(write, table);
       respelt = new RespeltParts(write, table, notes);
     }
 
@@ -76,6 +76,11 @@ record UnreadRowCheck(TraceTable table) implements GateCheck {
           checkShipped(subject, reach);
         } else if (reach.isReached()) {
           respelt.addKnown(subject, reach);
+          if (reach == Reach.FORMER
+              && !subject.isNew()
+              && reach.isBelow(before.reach(part, subject.maker()))) {
+            checkRenumbered(subject);
+          }
         } else if (table == TraceTable.NOTICE && !isOwn) {
           checkDeeperTier(subject);
         } else if (!isResold(after, subject, reach) && (subject.isNew() || wasRead(subject))) {

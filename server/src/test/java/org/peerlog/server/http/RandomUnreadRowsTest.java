@@ -39,6 +39,9 @@ class RandomUnreadRowsTest {
   /** For each table, the real parts that it has rows about, each with its spelling there. */
   private Map<String, Map<Integer, String>> stored = new HashMap<>();
 
+  /** Each real part and spelling that the bill has had. The shipped door may hold any of them. */
+  private final Set<Map.Entry<Integer, String>> everBuilt = new HashSet<>();
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 4));
   }
@@ -70,6 +73,7 @@ class RandomUnreadRowsTest {
         if (reply.status() == 200) {
           assertThat(unread(next)).as(what).isEmpty();
           stored = next;
+          rowsOf(next, "bom").forEach((part, name) -> everBuilt.add(Map.entry(part, name)));
           taken++;
         } else {
           assertThat(isTidy(next)).as(what).isFalse();
@@ -133,7 +137,7 @@ class RandomUnreadRowsTest {
   }
 
   /** The rows that the walks which come to their real part would not meet. */
-  private static Set<String> unread(Map<String, Map<Integer, String>> tables) {
+  private Set<String> unread(Map<String, Map<Integer, String>> tables) {
     Set<String> unread = new TreeSet<>();
     for (String table : List.of("notice", "declaration", "lot_input")) {
       rowsOf(tables, table)
@@ -145,6 +149,14 @@ class RandomUnreadRowsTest {
                 if (asked == null && isOwn) {
                   asked =
                       rowsOf(tables, "part").getOrDefault(part, rowsOf(tables, "raw").get(part));
+                }
+                if (table.equals("notice") && !rowsOf(tables, "bom").containsKey(part)) {
+                  // The shipped door's walk uses the numbers of the lines that have left.
+                  for (Map.Entry<Integer, String> line : everBuilt) {
+                    if (line.getKey().equals(part) && (asked == null || asked.equals(name))) {
+                      asked = line.getValue();
+                    }
+                  }
                 }
                 boolean isForADeeperTier = asked == null && !isOwn && table.equals("notice");
                 if (!name.equals(asked) && !isForADeeperTier) {

@@ -71,7 +71,7 @@ class UnreadRowsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        RESPELT + "| the notice for \"00417\" of acme would never be read",
+        RESPELT + "| the notice for \"00417\" of acme would not count for \"417\"",
         RESPELT + "| the declaration for \"00417\" of acme would never be read",
         RESPELT + "part,00417 | would not count for \"417\"",
         RESPELT + NO_LEAD + "| the one for * would then cover 417",
@@ -123,6 +123,7 @@ class UnreadRowsTest {
         RESPELT + "part,00417 notice,N-1,417,acme,*,cracks,@-3 declaration,417,acme,svhc,lead,@9,x",
         NO_LEAD + "declaration,00417,acme,SVHC,none,@90,y",
         "restricted,svhc,85.17.12,ours",
+        "-part,00417 -raw,00417 -bom,DOOR,00417,acme,4 " + NO_LEAD,
         "-bom,DOOR,LATCH-01,smelt,1 bom,DOOR,LATCH-01B,smelt,1",
         "-bom,DOOR,00417,acme,4 bom,DOOR,00418,acme,4 part,00418",
         "notice,N,INGOT,smelt,H-1,x,@-1 notice,N,INGOT,Birch,H-1,x,@-1",
@@ -138,6 +139,39 @@ class UnreadRowsTest {
   void anHonestWriteIsTaken(String change) throws Exception {
     TestApi.Reply reply = write(change);
     assertThat(reply.status()).as(reply.response().body()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "notice,N,TAPE,ALDER,*,x,@-1 | if the maker is Alder",
+        "notice,N,TAEP,Alder,*,x,@-1 | if it is \"TAPE\"",
+        "notice,N,LATCH-1,smelt,*,x,@-1 | if it is \"LATCH-01\"",
+        "notice,N,417,acme,*,x,@-1 | if it is \"00417\"",
+        "part,417 notice,N,417,acme,*,x,@-1 | would not count for \"00417\"",
+        "declaration,00417,acme,svhc,lead,@9,x | would never be read",
+        "notice,N,00417,acme,*,x,@-1 notice,N,TAPE,acme,*,x,@-1 |",
+        "notice,N,TAPE,Alder,*,x,@-1 notice,N,LATCH-01,smelt,*,x,@-1 |"
+      })
+  void aNoticeIsJudgedByLinesThatHaveLeftTheBills(String notices, String why) throws Exception {
+    String lines = " bom,DOOR,00417,acme,4 bom,DOOR,LATCH-01,smelt,1 bom,DOOR,TAPE,Alder,3";
+    String parts = " part,00417 raw,00417 raw,TAPE" + lines;
+    String start = "part,DOOR outside,Alder bom,DOOR,KNOB,smelt,1 shipment,DOOR,S-1,Air,@-9";
+    String retired = parts.replace(" ", " -").strip();
+    for (boolean isOneWrite : List.of(false, true)) {
+      acme.set(StandardRules.text(), FactChange.of(start + parts).added());
+      if (!isOneWrite) {
+        assertThat(write(retired).status()).isEqualTo(200);
+      }
+      TestApi.Reply reply = write(isOneWrite ? retired + " " + notices : notices);
+      if (why == null) {
+        assertThat(reply.status()).as(reply.response().body()).isEqualTo(200);
+        assertThat(reply.response().body()).doesNotContain("further up");
+      } else {
+        assertThat(problems(reply)).contains(why);
+      }
+    }
   }
 
   @Test
