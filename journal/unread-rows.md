@@ -29,7 +29,8 @@ A lost line is the weakest way to reach a part, so any twin in use outranks it. 
 | A second index | It needs new standard rules, and members under those of 0.4.0 would lack it. Not built |
 | **One more row, which begins with the part** | Chosen. A lookup is one seek |
 
-An own part that gets a wholly new number now looks like one that was replaced, so its notice may stay behind, where it counts for the earlier lots. That is as for another maker's part.
+A first version took any notice that a lost line reaches. That undid two refusals: of an own part that gets a wholly new number, and of a non-member that gets a wholly new name. The notice would have counted only for the earlier lots.
+So both are still refused: an own part that leaves every list as a new one enters its bill, and a maker that leaves `outside` while the part has another. A part that is just retired is taken.
 
 ## Lots that name no lot
 

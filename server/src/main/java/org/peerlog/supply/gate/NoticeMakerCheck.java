@@ -75,6 +75,9 @@ final class NoticeMakerCheck implements GateCheck {
         return supplier;
       }
     }
+    if (reach == Reach.FORMER && !isKnown(known, maker)) { // It may have been renamed.
+      return known.suppliersOf(subject.part()).stream().findFirst().orElse(null);
+    }
     if (reach.isReached() || isKnown(known, maker)) {
       return null;
     }

@@ -5,10 +5,12 @@ import static org.peerlog.supply.gate.StandardTables.OUTSIDE;
 import static org.peerlog.supply.gate.StandardTables.SHIPMENT;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Check;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.Origin;
+import org.peerlog.peer.store.load.StagedRow;
 import org.peerlog.supply.gate.KnownParts.Reach;
 import org.peerlog.supply.gate.TraceSubjects.Subject;
 
@@ -80,6 +82,9 @@ record UnreadRowCheck(TraceTable table) implements GateCheck {
               && !subject.isNew()
               && reach.isBelow(before.reach(part, subject.maker()))) {
             checkRenumbered(subject);
+            if (isOwn) {
+              checkReplaced(subject);
+            }
           }
         } else if (table == TraceTable.NOTICE && !isOwn) {
           checkDeeperTier(subject);
@@ -136,6 +141,31 @@ record UnreadRowCheck(TraceTable table) implements GateCheck {
             "the table of parts may now give that part another number; give the notices with the"
                 + " bills");
       }
+    }
+
+    /** An own part that leaves every list, as a new one enters its bill, may be that one. */
+    private void checkReplaced(Subject subject) {
+      StagedRow use =
+          write.before.find(BOM, 1, subject.part(), each -> gainsANewPart(each.row()[0]));
+      if (use != null) {
+        notes.problem(
+            originOf(write, table, subject),
+            "%s would never be read for later lots: a new part takes its place in %s; if that is the same part, give the row its number too. If not, keep the old one in part.csv"
+                .formatted(describe(write, table, subject), write.quote(use.row()[0])));
+      }
+    }
+
+    /** One of the peer's own, with no notice. Added rows come first, so it reads few others. */
+    private boolean gainsANewPart(Value assembly) {
+      Predicate<Value[]> isNew =
+          line ->
+              !after.isAsked(line[2])
+                  && !before.reach(line[1], write.request.self()).isReached()
+                  && !write.after.has(table.relation, table.part, line[1], _ -> true);
+      return write.after.find(
+                  BOM, 0, assembly, each -> each.origin() == null || isNew.test(each.row()))
+              instanceof StagedRow found
+          && found.origin() != null;
     }
 
     /**

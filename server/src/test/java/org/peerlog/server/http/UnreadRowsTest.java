@@ -33,6 +33,8 @@ class UnreadRowsTest {
           .added();
   private static final String RESPELT =
       "-part,00417 -raw,00417 -bom,DOOR,00417,acme,4 part,417 raw,417 bom,DOOR,417,acme,4 ";
+  private static final String RENAMED =
+      "-part,00417 -raw,00417 -bom,DOOR,00417,acme,4 part,PIN raw,PIN bom,DOOR,PIN,acme,4 ";
   private static final String NO_LEAD = "-declaration,00417,acme,svhc,lead,@-5,x ";
 
   private static StoredPeer acme;
@@ -71,7 +73,7 @@ class UnreadRowsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        RESPELT + "| the notice for \"00417\" of acme would not count for \"417\"",
+        RESPELT + "| the notice for \"00417\" of acme would never be read",
         RESPELT + "| the declaration for \"00417\" of acme would never be read",
         RESPELT + "part,00417 | would not count for \"417\"",
         RESPELT + NO_LEAD + "| the one for * would then cover 417",
@@ -79,6 +81,9 @@ class UnreadRowsTest {
         "-bom,DOOR,LATCH-01,smelt,1 bom,DOOR,LATCH-1,smelt,1 | would not count for \"LATCH-1\"",
         "-bom,DOOR,TAPE,Alder,3 bom,DOOR,TAPE,ALDER,3 outside,ALDER | if the maker is ALDER",
         "-bom,DOOR,00417,acme,4 bom,DOOR,00417,smelt,4 | have the part from the member smelt",
+        "-bom,DOOR,TAPE,Alder,3 bom,DOOR,TAPE,Birch,3 -outside,Alder outside,Birch | if the maker"
+            + " is Birch",
+        RENAMED + "| a new part takes its place in DOOR",
         "notice,N,TAPE,ALDER,T-1,x,@-1 | if the maker is Alder",
         "notice,N,TAPE,Birch,T-1,x,@-1 | if the maker is Alder",
         "notice,N,LATHC-01,smelt,H-1,x,@-1 | if it is \"LATCH-01\"",
@@ -123,6 +128,8 @@ class UnreadRowsTest {
         RESPELT + "part,00417 notice,N-1,417,acme,*,cracks,@-3 declaration,417,acme,svhc,lead,@9,x",
         NO_LEAD + "declaration,00417,acme,SVHC,none,@90,y",
         "restricted,svhc,85.17.12,ours",
+        RENAMED + NO_LEAD + "notice,N-1,PIN,acme,*,cracks,@-3",
+        RENAMED + "part,00417",
         "-part,00417 -raw,00417 -bom,DOOR,00417,acme,4 " + NO_LEAD,
         "-bom,DOOR,LATCH-01,smelt,1 bom,DOOR,LATCH-01B,smelt,1",
         "-bom,DOOR,00417,acme,4 bom,DOOR,00418,acme,4 part,00418",
