@@ -81,8 +81,6 @@ class UnreadRowsTest {
         "-bom,DOOR,LATCH-01,smelt,1 bom,DOOR,LATCH-1,smelt,1 | would not count for \"LATCH-1\"",
         "-bom,DOOR,TAPE,Alder,3 bom,DOOR,TAPE,ALDER,3 outside,ALDER | if the maker is ALDER",
         "-bom,DOOR,00417,acme,4 bom,DOOR,00417,smelt,4 | have the part from the member smelt",
-        "-bom,DOOR,TAPE,Alder,3 bom,DOOR,TAPE,Birch,3 -outside,Alder outside,Birch | if the maker"
-            + " is Birch",
         RENAMED + "| a new part takes its place in DOOR",
         "notice,N,TAPE,ALDER,T-1,x,@-1 | if the maker is Alder",
         "notice,N,TAPE,Birch,T-1,x,@-1 | if the maker is Alder",
@@ -179,6 +177,15 @@ class UnreadRowsTest {
         assertThat(problems(reply)).contains(why);
       }
     }
+  }
+
+  @Test
+  void aRenamedMakerDoesNotLeaveItsNoticeToALostLine() throws Exception {
+    acme.set(
+        StandardRules.text(),
+        TRACED.stream().filter(fact -> !fact.startsWith("lot_input")).toList());
+    String renamed = "-bom,DOOR,TAPE,Alder,3 bom,DOOR,TAPE,Birch,3 -outside,Alder outside,Birch";
+    assertThat(problems(write(renamed))).contains("if the maker is Birch");
   }
 
   @Test
