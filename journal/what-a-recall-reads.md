@@ -49,6 +49,9 @@ The rows lie in `lot_spelling`, the one table of 0.4.0's rules that the node kee
 **First thought:** a group for each part and age. With a change every night that is a thousand for each assembly. So a write marks the assemblies above a lost line, and a group exists only for a change that touched its part.
 **Found by an existing test:** a replaced part soon leaves `raw` too, and every earlier lot was then `unknown` for good. So the write notes that its contents were known.
 
+**Wrong guess:** that the order of writes tells a lot's age. An independent test loaded shipments and inputs late, and they passed (B3581, B3586). A mark is now the earliest of three bounds: the write, the shipments' days, and the lots that it went into.
+**Another:** that a peer with no lots needs no history. Its customers name its lots (B3580).
+
 Lot `*` has no lost lines, as the interface says, or no later lot could ever be clear. So a buyer that does not trace another member's assembly still misses what has left that assembly's bill.
 
 ## Tests

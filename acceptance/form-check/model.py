@@ -207,7 +207,7 @@ class Model:
         own = {row[2:] for row in recorded if key(row[1]) == lot.lot}
         inputs |= {
             (lot.part, seller, lot.lot)
-            for seller in self.sellers(lot)
+            for seller in self.sellers(lot) | self.former_sellers(lot)
             if not any(row[:2] == (lot.part, seller) for row in own)
         }
         named = {row[:2] for row in own} - {row[:2] for row in own if row[2] == "*"}
@@ -238,6 +238,17 @@ class Model:
         names = {row[2] for row in self.about(member, "bom", part, column=1)}
         offers = any(self.about(member, table, part) for table in ("raw", "product", "shipment"))
         return {each for each in names if offers and not self.about(member, "outside", each)}
+
+    def former_sellers(self, lot: Lot) -> set[str]:
+        """A later lot is old stock, unless the part now has a bill or a supplier."""
+        member, part, past = lot.holder, lot.part, self.members[lot.holder].past
+        uses = self.about(member, "bom", part, column=1)
+        names = {row[2] for row in uses} | {row[3] for row in self.about(member, "lot_input", part, column=2)}
+        is_raw = self.is_raw((part, member)) and not any(self.about(member, "outside", each) for each in names)
+        if lot.lot == "*" or not (is_raw or any(self.about(member, table, part) for table in ("product", "shipment"))):
+            return set()
+        since = past.born.get((part, lot.lot), 0) if uses or self.about(member, "bom", part) else 0
+        return {seller for each in past.changes[since:] for number, seller in each.bought if number == part}
 
     def former_lines(self, lot: Lot, named: set[Row]) -> set[Row]:
         """Those that have left since the lot came, at any depth of its holder's bills, but for what it traces."""

@@ -111,7 +111,9 @@ class Nodes:
             flags = "?skip_check=names,quantities,assemblies,revocations,outside"
             is_earlier = self.cluster.peers[peer]["primary"] in self.earlier
             flags += "&allow_removals=true" if is_earlier else "&allow_withdrawals=true"
-            past = before.past.after(before.facts, wanted.facts, set(self.cluster.peers) - {peer})
+            past, others = before.past, set(self.cluster.peers) - {peer}
+            if "old" not in wanted.habits:
+                past = past.after(before.facts, wanted.facts, peer, others, "kits" in wanted.habits)
             self.write(peer, "POST", "/facts" + flags, json.dumps(change), replace(wanted, past=past))
 
     def write(self, peer: str, method: str, path: str, body: str, after: Member) -> None:

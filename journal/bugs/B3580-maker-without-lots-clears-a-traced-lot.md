@@ -1,11 +1,8 @@
 # B3580: a maker that loads no lots clears its customer's traced lots when it replaces a part
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: lots/maker_without_lots_clears_a_traced_lot.py
-- Kind: false-pass
-- Symptom: A buyer's shipped lot traces lot G-7 of a member's assembly. That member loads no lots, and replaces a recalled part in the assembly. The buyer's `recalls` now passes.
-- Workaround: The maker loads any one row of `shipment` before it changes a bill.
+- Tests: TraceEdgesTest, lots/maker_without_lots_clears_a_traced_lot.py
 
 ## How it showed
 
@@ -19,6 +16,8 @@ An independent test of the fixes found it at bfc84282, in every run.
 
 `BillHistory.check` keeps no lost line, and calls `forgetAll`, if the peer has no row of `lot_input` or `shipment`. But its customers' inputs name its lots.
 
-## A possible fix
+## How it was mended
 
-Keep lost lines at such a peer too. All its lots then hold them for good, since none has a mark; if that is too much, give a named lot of a changed part `unknown` there. At the least, mend the manual's advice.
+Every peer with the tables of lots keeps its lost lines. A maker's lots that it has not recorded have no mark, so they hold them. The history is dropped only when the peer has no row left in `bom`, `part`, `raw`, `lot_input` or `shipment`, so that an emptied peer can take other rules.
+
+**Cost:** at a member with no lots too, a write that takes lines away now adds up to four rows for each, and one for each assembly above. Other writes add none.

@@ -1,11 +1,8 @@
 # B3581: an input that is loaded late clears a lot that was shipped with a replaced part
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: lots/late_input_clears_a_shipped_lot.py
-- Kind: false-pass
-- Symptom: A shipped lot is `affected` through a line that has left a subassembly's bill. The member then adds which lot of the subassembly it holds, and `recalls` passes, with no option and no warning.
-- Workaround: Load inputs before the bill changes.
+- Tests: TraceEdgesTest, lots/late_input_clears_a_shipped_lot.py
 
 ## How it showed
 
@@ -19,6 +16,8 @@ An independent test of the fixes found it at bfc84282, in every run.
 
 `BillHistory.markNewLots` marks H-1 as later than the change, since its number is new, though it went into a lot that is earlier. `form__named_input` then takes HINGE out of S-1's own past.
 
-## A possible fix
+## How it was mended
 
-Give a new input lot the mark of the earliest lot that it went into, through any depth of the same write, and lower its mark when an earlier lot names it.
+`LotMarks` gives an input lot a mark that is no later than that of the lot that it went into, and passes a mark that falls down through new and stored inputs. Only parts that a change has touched take part, so a late input that was never on its assembly's bill is dated by its own write.
+
+**Cost:** one more sort of the write's lots for each level, where parts have lost lines.

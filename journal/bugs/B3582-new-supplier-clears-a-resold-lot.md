@@ -1,11 +1,8 @@
 # B3582: a resold lot passes its maker's recall once the part leaves the seller's bills
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: lots/new_supplier_clears_a_resold_lot.py
-- Kind: false-pass
-- Symptom: A member has shipped lot H-77 of a part that it buys from another member, which recalls that lot. The seller takes the part out of its bill, and `recalls` passes.
-- Workaround: Keep the line in a bill.
+- Tests: TraceEdgesTest, lots/new_supplier_clears_a_resold_lot.py
 
 ## How it showed
 
@@ -20,6 +17,8 @@ An independent test of the fixes found it at bfc84282, in every run.
 
 `form__seller` in `trace.dl` reads only today's `bom`. `BillHistory` keeps the lost line under DOOR, and nothing under PIN, whose own lots were sold on.
 
-## A possible fix
+## How it was mended
 
-When a line of a member's part leaves, keep that supplier under the part, with the change's number, and let `form__seller` read it for lots that have no later mark.
+When a line of a member's part leaves, `BillHistory` keeps that member under the part, and `form__former_seller` reads it for earlier lots. A later lot is taken for old stock until the part has another supplier or a bill.
+
+Only a line that leaves is a change. From reading the rules, a seller that keeps the line and gives the part a bill of its own still ends the link to that member.

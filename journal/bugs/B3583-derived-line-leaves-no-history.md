@@ -1,11 +1,8 @@
 # B3583: a line that a member's own rule gives leaves no history, so its shipped lots are cleared
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: forms/derived_line_leaves_no_history.py
-- Kind: false-pass
-- Symptom: A member derives lines of `bom` or `source` from a table of its own. When a row goes, each lot that was shipped with that part passes its recall.
-- Workaround: Store the lines in `bom`.
+- Tests: TraceEdgesTest, forms/derived_line_leaves_no_history.py
 
 ## How it showed
 
@@ -19,6 +16,8 @@ An independent test of the fixes found it at bfc84282, in every run.
 
 `BillHistory` looks only at `staged.removed(BOM)`, while `form__bill_line` also reads what rules give.
 
-## A possible fix
+## How it was mended
 
-Compare the derived lines before and after, for the parts that `AuditInputs` says the write touches. Or make such a write take `--allow-withdrawals` while the peer has lots.
+`DerivedLines` asks the rules for the lines of each assembly that the write's rows name, before and after, and `BillHistory` keeps those that have gone. A write to a table that gives lines now passes the gate. A change of the rules themselves still keeps no lines.
+
+**Cost:** none under the standard rules. With rules for lines, two questions for each assembly that a write names, and one for each assembly in the member's own tables if any line is lost.

@@ -1,11 +1,8 @@
 # B3586: a lot that was shipped before a bill changed passes, if its row is loaded after the bill
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: lots/late_shipment_misses_a_lost_line.py
-- Kind: false-pass
-- Symptom: A member syncs its new bill and then its shipments, in two commands. A lot whose `day` is long before the change does not hold the replaced part, and passes its recall.
-- Workaround: Give both files to one command, or load the lots first.
+- Tests: TraceEdgesTest, lots/late_shipment_misses_a_lost_line.py
 
 ## How it showed
 
@@ -19,6 +16,8 @@ An independent test of the fixes found it at bfc84282, in every run.
 
 `BillHistory.markNewLots` goes by the order of writes alone. journal/what-a-recall-reads.md rejects days as the only test.
 
-## A possible fix
+## How it was mended
 
-Keep each change's day, and use it beside the order: mark a new shipment only with the first change that is not before its `day`. That errs on the safe side.
+`BillHistory` keeps the first change of each day. A shipment's lot has seen every change from its `day` on, and so have its inputs, also if they were marked as later before. A shipment on the very day of a change counts as earlier, since that is the safe side.
+
+**Cost:** a lot that is shipped later on that day holds the lost line too, and so does old history that is loaded after a bill was corrected. The manual says how to withdraw such a line.

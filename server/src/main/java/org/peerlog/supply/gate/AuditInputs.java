@@ -18,6 +18,7 @@ import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.supply.rules.TraceRules;
 
 /**
  * The stored relations on which a part's certificates depend, under one program. They are read off
@@ -41,6 +42,7 @@ final class AuditInputs {
 
   private final Program rules;
   private final List<Input> ofCertificates;
+  private final List<Input> ofDerivedLines;
   private final Set<String> ofAudits = new HashSet<>();
   private final boolean asksOthers;
 
@@ -56,6 +58,12 @@ final class AuditInputs {
     ofCertificates = reach.inputs.stream().filter(this::isStored).toList();
     asksOthers = reach.asksOthers;
     ofCertificates.forEach(input -> ofAudits.add(input.relation));
+    ofDerivedLines =
+        TraceRules.hasOwnRulesForLines(rules)
+            ? reach(List.of(new Input(TraceRules.BILL_LINE, 0))).inputs.stream()
+                .filter(this::isStored)
+                .toList()
+            : List.of();
   }
 
   static AuditInputs of(Program rules) {
@@ -64,6 +72,15 @@ final class AuditInputs {
 
   List<Input> all() {
     return ofCertificates;
+  }
+
+  /** Those on which an assembly's lines depend. None unless the member has rules for lines. */
+  List<Input> ofDerivedLines() {
+    return ofDerivedLines;
+  }
+
+  boolean givesLines(String relation) {
+    return ofDerivedLines.stream().anyMatch(input -> input.relation.equals(relation));
   }
 
   boolean includes(String relation) {
@@ -92,14 +109,14 @@ final class AuditInputs {
   }
 
   private boolean isStored(Input input) {
-    return requireNonNull(rules.relation(input.relation)).declaration() != null;
+    return requireNonNull(rules.callable(input.relation)).declaration() != null;
   }
 
   private Reach reach(List<Input> calls) {
     Set<Input> seen = new LinkedHashSet<>();
     boolean isRemote = false;
     for (Deque<Input> next = new ArrayDeque<>(calls); next.poll() instanceof Input call; ) {
-      if (rules.relation(call.relation) instanceof Relation relation
+      if (rules.callable(call.relation) instanceof Relation relation
           && call.column < relation.arity()
           && seen.add(call)) {
         for (Rule rule : relation.rules()) {

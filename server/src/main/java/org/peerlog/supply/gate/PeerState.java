@@ -182,7 +182,7 @@ final class PeerState {
    * @param given null for the whole relation
    */
   Answers ask(Snapshot supposed, String relation, int column, @Nullable Value given) {
-    if (!(rules().relation(relation) instanceof Relation known)
+    if (!(rules().callable(relation) instanceof Relation known)
         || !StandardTables.fits(rules(), relation)) {
       return new Answers(List.of(), false);
     }

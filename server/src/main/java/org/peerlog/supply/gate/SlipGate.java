@@ -62,7 +62,9 @@ public final class SlipGate {
         && relations.stream()
             .anyMatch(
                 name ->
-                    StandardRules.RELATIONS.contains(name) || AuditInputs.of(rules).includes(name));
+                    StandardRules.RELATIONS.contains(name)
+                        || AuditInputs.of(rules).includes(name)
+                        || AuditInputs.of(rules).givesLines(name));
   }
 
   /**

@@ -53,6 +53,9 @@ public final class TraceRules {
   /** In a group's number, it parts the tag from the real number. */
   public static final String END_OF_TAG = "\u001E";
 
+  /** An assembly's lines as the forms read them: (assembly, part, supplier, maker). */
+  public static final String BILL_LINE = "form__bill_line";
+
   /** The basis of every part whose maker's rules lack the tables. */
   public static final String NOT_UPGRADED = "not upgraded";
 
@@ -186,6 +189,17 @@ public final class TraceRules {
   /** Whether the rules have the tables of recalls and screening, and all that those need. */
   public static boolean areIn(Program program) {
     return program.attachment(Tables.class, _ -> new Tables(findTables(program))).areThere;
+  }
+
+  /** Whether a bill may have other lines than the stored rows of {@code bom}. */
+  public static boolean hasOwnRulesForLines(Program program) {
+    if (!areIn(program)) {
+      return false;
+    }
+    var standard = new DatedRules(program);
+    return !requireNonNull(program.relation("bom")).rules().isEmpty()
+        || !standard.hasOnlyStandardRules("component")
+        || !standard.hasOnlyStandardRules("source");
   }
 
   private record Tables(boolean areThere) {}

@@ -26,7 +26,7 @@ class TraceEdgesTest {
   private static final String DAY = "2026-01-01";
   private static final String FAR = "2099-01-01";
   private static final List<String> NAMES =
-      IntStream.range(0, 9).mapToObj(number -> "member-" + (char) ('a' + number)).toList();
+      IntStream.range(0, 14).mapToObj(number -> "member-" + (char) ('a' + number)).toList();
   private static final Iterator<String> UNUSED = NAMES.iterator();
   private static InProcessCluster cluster;
 
@@ -158,7 +158,7 @@ class TraceEdgesTest {
     peer()
         .write(
             new Changes()
-                .add("shipment", "DOOR", "S-2", "Air", DAY)
+                .add("shipment", "DOOR", "S-2", "Air", FAR)
                 .add("shipment", "DOOR", "s-1", "Jet", DAY));
     assertThat(rows(recall("DOOR", "S-1"))).hasSize(2).containsOnly("BAR possibly affected");
     assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
@@ -170,10 +170,124 @@ class TraceEdgesTest {
                 .allowWithdrawals()
                 .remove("shipment", "DOOR", "S-1", "Air", DAY)
                 .remove("shipment", "DOOR", "s-1", "Jet", DAY));
-    peer().write(new Changes().add("shipment", "DOOR", "S-1", "Air", DAY));
+    peer().write(new Changes().add("shipment", "DOOR", "S-1", "Air", FAR));
     assertThat(rows(recall("DOOR", "S-1")))
         .as("a lot that was withdrawn and loaded anew")
         .isEmpty();
+  }
+
+  /** DOOR holds HINGE, which holds LEAF, which holds the mill's BAR. */
+  private Changes hingedDoor() throws IOException {
+    peer().installRules(StandardRules.text());
+    return new Changes()
+        .add("part", "DOOR")
+        .add("part", "HINGE")
+        .add("part", "LEAF")
+        .add("product", "DOOR")
+        .add("bom", "DOOR", "HINGE", name, 1)
+        .add("bom", "HINGE", "LEAF", name, 1)
+        .add("bom", "LEAF", "BAR", "mill", 1);
+  }
+
+  private void replaceBarIn(String assembly) throws IOException {
+    peer()
+        .write(
+            new Changes()
+                .remove("bom", assembly, "BAR", "mill", 1)
+                .add("bom", assembly, "ROD", "mill", 1));
+  }
+
+  @Test
+  void aMakerWithNoLotsKeepsLostLinesUntilItIsEmptied() throws IOException {
+    peer().write(door(StandardRules.text()));
+    replaceBarIn("DOOR");
+    assertThat(rows(recall("DOOR", "G-7"))).containsExactly("BAR possibly affected");
+    assertThat(rows(recall("DOOR", "*"))).isEmpty();
+    peer().write(new Changes().remove("product", "DOOR").remove("bom", "DOOR", "ROD", "mill", 1));
+    assertThat(rows(recall("DOOR", "G-7"))).contains("BAR possibly affected");
+    peer().write(new Changes().remove("part", "DOOR"));
+    assertThat(peer().ask("?- lot_spelling(P, K, L).").rows()).isEmpty();
+  }
+
+  @Test
+  void aShipmentOfAnEarlierDayGivesTheLostLineToItsLotAndAllWithin() throws IOException {
+    peer().write(hingedDoor());
+    replaceBarIn("LEAF");
+    Changes made = new Changes();
+    for (String each : List.of("1", "2")) {
+      made.add("lot_input", "DOOR", "S-" + each, "HINGE", name, "H-" + each)
+          .add("lot_input", "HINGE", "h-" + each, "LEAF", name, "L-" + each);
+    }
+    peer().write(made);
+    assertThat(rows(recall("DOOR", "S-1"))).isEmpty();
+    peer()
+        .write(
+            new Changes()
+                .add("shipment", "DOOR", "s-1", "Air", DAY)
+                .add("shipment", "DOOR", "S-2", "Air", FAR)
+                .add("shipment", "DOOR", "S-3", "Air", DAY));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+    assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
+    assertThat(rows(recall("DOOR", "S-3"))).containsExactly("BAR possibly affected");
+
+    Changes mistake = new Changes().allowWithdrawals();
+    for (List<Object> row : peer().ask("?- lot_spelling(\"LEAF\", \" lost\", C).").rows()) {
+      mistake.remove("lot_spelling", "LEAF", " lost", row.getFirst());
+    }
+    peer().write(mistake);
+    assertThat(rows(Query.ofForm("recalls"))).as("once the loss is withdrawn").isEmpty();
+  }
+
+  @Test
+  void anInputThatComesLateIsNoLaterThanTheLotThatItWentInto() throws IOException {
+    peer().write(hingedDoor().add("shipment", "DOOR", "S-1", "Air", FAR));
+    replaceBarIn("LEAF");
+    peer()
+        .write(
+            new Changes()
+                .add("lot_input", "DOOR", "S-1", "HINGE", name, "H-1")
+                .add("lot_input", "HINGE", "H-1", "LEAF", name, "L-1")
+                .add("lot_input", "LEAF", "L-1", "HINGE", name, "H-1")
+                .add("lot_input", "DOOR", "S-2", "HINGE", name, "H-2")
+                .add("lot_input", "HINGE", "H-2", "LEAF", name, "L-2"));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+    assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
+  }
+
+  @Test
+  void aResoldLotKeepsItsSellerAndALaterOneIsOldStockUntilThereIsAnother() throws IOException {
+    peer()
+        .write(
+            door(StandardRules.text()).add("raw", "BAR").add("shipment", "BAR", "H-7", "Air", DAY));
+    replaceBarIn("DOOR");
+    assertThat(rows(recall("BAR", "H-7"))).containsExactly("BAR affected");
+    peer().write(new Changes().allowWithdrawals().remove("shipment", "BAR", "H-7", "Air", DAY));
+    peer().write(new Changes().add("shipment", "BAR", "H-7", "Air", FAR));
+    assertThat(rows(recall("BAR", "H-7"))).containsExactly("BAR affected");
+    peer().write(new Changes().add("outside", "Barco").add("bom", "DOOR", "BAR", "Barco", 1));
+    assertThat(rows(recall("BAR", "H-7"))).isEmpty();
+  }
+
+  @Test
+  void aLineOfTheMembersOwnRuleStaysInEarlierLotsAtAnyDepth() throws IOException {
+    peer()
+        .installRules(
+            StandardRules.text()
+                + """
+                .decl fitted(a: text, p: text, m: text).
+                source(A, P, M) :- fitted(A, P, M).
+                """);
+    peer()
+        .write(
+            raw(raw(new Changes(), "DOOR"), "HINGE")
+                .add("fitted", "DOOR", "HINGE", name)
+                .add("fitted", "HINGE", "BAR", "mill")
+                .add("shipment", "DOOR", "S-1", "Air", FAR));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+    peer().write(new Changes().remove("fitted", "HINGE", "BAR", "mill"));
+    peer().write(new Changes().add("shipment", "DOOR", "S-2", "Air", FAR));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+    assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
   }
 
   @Test

@@ -162,10 +162,11 @@ class WorldTracesTest {
     return fact("declaration", part.number(), maker, spelt("Reach list"), spelt(value), FAR, "x");
   }
 
+  /** All nights pass on one real day, so only the order of the writes may tell a lot's age. */
   private void ship(Lot lot) {
     String customer = "Airline " + shippedTo.size();
     shippedTo.put(customer, lot);
-    add(ASKER, "shipment", lot.part().number(), spelt(lot.name()), customer, PAST);
+    add(ASKER, "shipment", lot.part().number(), spelt(lot.name()), customer, FAR);
     trace(lot);
   }
 
@@ -178,7 +179,7 @@ class WorldTracesTest {
               Part part = line.part();
               boolean isForeign = !world.isMaterial(part) && !line.seller().equals(maker);
               if (isForeign) {
-                add(line.seller(), "shipment", part.number(), spelt(input.name()), maker, PAST);
+                add(line.seller(), "shipment", part.number(), spelt(input.name()), maker, FAR);
               }
               if (isForeign
                   || world.tracing == Tracing.ALL
