@@ -91,7 +91,7 @@ class RevocationHistoriesTest {
         facts = next;
         hasTable = withTable;
         assertThat(acme.facts())
-            .filteredOn(fact -> !fact.startsWith("former_"))
+            .filteredOn(fact -> !fact.startsWith("former_") && !fact.startsWith("lot_spelling,"))
             .containsExactlyElementsOf(facts);
       }
     }

@@ -407,7 +407,9 @@ class SlipGateTest {
   }
 
   private static boolean isKeptByTheNode(String fact) {
-    return fact.startsWith("former_") || fact.startsWith("imported,,,");
+    return fact.startsWith("former_")
+        || fact.startsWith("lot_spelling,")
+        || fact.startsWith("imported,,,");
   }
 
   @Test
