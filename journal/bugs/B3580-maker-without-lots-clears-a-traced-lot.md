@@ -21,3 +21,4 @@ An independent test of the fixes found it at bfc84282, in every run.
 Every peer with the tables of lots keeps its lost lines. A maker's lots that it has not recorded have no mark, so they hold them. The history is dropped only when the peer has no row left in `bom`, `part`, `raw`, `lot_input` or `shipment`, so that an emptied peer can take other rules.
 
 **Cost:** at a member with no lots too, a write that takes lines away now adds up to four rows for each, and one for each assembly above. Other writes add none.
+Among a million lines, on one core with 2 GiB on a very busy machine, the first load took 25 s, taking 1,000 lines away 1.1 s, and taking 500,000 away 95 s. Each was run once, and not without the fix.
