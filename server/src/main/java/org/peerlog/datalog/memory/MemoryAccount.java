@@ -104,8 +104,8 @@ public final class MemoryAccount implements AutoCloseable {
    * Long queries must not keep out their token's short ones. And two nodes' queries must not each
    * wait for the memory that the other's hold until they can go on.
    */
-  boolean isLike(MemoryAccount other) {
-    return isOfLongQuery == other.isOfLongQuery && originNode == other.originNode;
+  boolean mayKeepOut(MemoryAccount other) {
+    return (!isOfLongQuery || other.isOfLongQuery) && originNode == other.originNode;
   }
 
   /**
@@ -157,7 +157,7 @@ public final class MemoryAccount implements AutoCloseable {
   /**
    * Whether memory is running short and this asker holds much of it, so that it should start
    * nothing new. Its largest account is not counted: one huge query must not keep out the small
-   * ones. Nor are the large ones of {@linkplain #isLike another kind}.
+   * ones. Nor are the large ones that {@linkplain #mayKeepOut may not keep this out}.
    */
   public boolean shouldHoldBack() {
     return budget.shouldHoldBack(this);

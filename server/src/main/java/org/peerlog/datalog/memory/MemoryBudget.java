@@ -149,7 +149,7 @@ public final class MemoryBudget {
         if (each.taken < limitBytes / MOST_LARGE_ACCOUNTS) {
           largest = Math.max(largest, each.taken);
           break;
-        } else if (each.isLike(account)) {
+        } else if (each.mayKeepOut(account)) {
           largest = Math.max(largest, each.taken);
         } else {
           bytes -= each.taken;
