@@ -1,6 +1,7 @@
 """Java has a warning to give as a command starts. In the control it has none.
 
 Here the young generation is set larger than the heap. Two containers that share /tmp get one with no option at all.
+Such a heap has no room for a trained cache, so none is used.
 """
 
 import os
@@ -21,7 +22,7 @@ def output(options):
 
 
 def case(trigger):
-    plain, other = output(""), output("-Xmx256m -Xmn512m" if trigger else "-Xmx256m")
+    plain, other = output(""), output("-Xshare:off -Xmx256m" + " -Xmn512m" * trigger)
     print(other.stdout.splitlines()[0])
     return other.stdout != plain.stdout
 
