@@ -125,9 +125,12 @@ final class BillHistory implements GateCheck {
   private static boolean keepLostLines(Proposal write, DerivedLines derived, Value change) {
     var changed = new RowSet(write.request.memory());
     Snapshot after = write.after.facts();
+    RowCursor added = write.staged.added(BOM);
     for (RowCursor rows = write.staged.removed(BOM); rows.next(); ) {
       Value[] line = rows.row();
-      if (first(after, BOM, line[0], line[1], line[2]) == null) {
+      // The merge spares a lookup for each new quantity.
+      if (!added.nextWith(rows.sortKey(3))
+          && first(after, BOM, line[0], line[1], line[2]) == null) {
         keep(write, line, change, changed);
         keepSeller(write, line, change);
       }
