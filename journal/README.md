@@ -9,10 +9,10 @@ figure belongs to the commit that it names, and losing designs can be run from t
 | keeping facts | [the layout on disk](storage-layout.md), [the read path and the change feed](read-path.md), which replaced [the fact and scan caches](fact-cache.md) and [packs](packs.md), [replication](replication.md), [two histories](two-histories.md), [the roll call, by which no move loses a write](roll-call.md), [two bad disks](two-bad-disks.md), [witnesses](witnesses.md), [a primary's own codes](primarys-own-codes.md), [retiring a primary](retiring-a-primary.md), [a reserve on every disk](disk-reserve.md) and [one budget for it](disk-budget.md), [mapping no file](no-mappings.md), [exact totals](exact-totals.md), [storing units](stored-units.md), [skipped versions](skipped-versions.md), [a restored authority](stale-authority.md), [a second replica](second-replica.md), [resuming a rebuild](resuming-a-rebuild.md), [small writes](small-writes.md), [a write costs what it changes](write-costs.md), [loads as one version](loads.md), [large feeds](large-feeds.md), [bad disks](bad-disks.md), [defaults of columns](defaults-and-imports.md), [reading and checking CSV files](csv-loading.md), [accounting for every line](accounting-for-lines.md), [one gate for every write](one-gate.md), [importing](importing.md), [the sources of rows](sources-of-rows.md) |
 | between nodes | [transport](transport.md), [the cost of a frame](frame-cost.md), [what an audit costs a hundred nodes](node-cost.md), [the thread that evaluates](worker-threads.md), [pulled walks](pulled-walks.md) and [their records](walk-records.md), [one walk for day and night](one-walk.md), [one table at the origin](one-table.md), [visits with no state](stateless-visits.md) and [their origin](visits-at-the-origin.md), [kept tables at the origin](kept-tables-at-the-origin.md), [confirming kept records](kept-tables.md), [later nights and the monitor's](later-nights.md), [a site's fixed cost](site-cost.md) and [its misses](site-misses.md), [fewer frames and bytes](frames-and-bytes.md), [sorting at the origin](sorting-office.md), [the relay at 40 ms](relay-rounds.md), [verified paths](verified-paths.md) and [their tickets](path-tickets.md), [probes for loops](probes.md), [200 audits a second at 40 ms](wide-area.md), [lost packets](packet-loss.md), [failure detection](failure-detection.md), [failover](failover.md), [a member that breaks the protocol](lying-member.md) |
 | the edge | [HTTP and CSV](http-edge.md), [budgets](budgets.md), [limits on sizes](size-limits.md), [fairness](fairness.md), [tokens and the disclosure log](access.md), [safe defaults](safe-defaults.md), [ending a right](ending-rights.md), [what leaves a peer](what-leaves-a-peer.md), [guessed part numbers](sweeps.md), [old versions and forgetting](forgetting.md), [an owner's key](owners-key.md), [the authority's key and revocation](authority.md), [the client and command line](client-and-command-line.md), [the console](console.md), [signed records](signed-records.md), [the monitor, the portfolio page and Python](monitor.md), [what looks like a pass](only-a-pass-is-green.md), [one token beside another's attack](isolation.md) |
-| files and documents | [a contract for columns](a-contract-for-columns.md), [row counts](row-counts.md), [short years](short-years.md), [one reader of CSV, or two](one-csv-reader.md), [older and shorter documents](document-editions.md), ["no dependencies"](no-dependencies.md), [HTTP's own rules](http-semantics.md) |
+| files and documents | [rows that nothing reads](unread-rows.md), [files that lose their end](lost-tails.md), [a contract for columns](a-contract-for-columns.md), [row counts](row-counts.md), [short years](short-years.md), [one reader of CSV, or two](one-csv-reader.md), [older and shorter documents](document-editions.md), ["no dependencies"](no-dependencies.md), [HTTP's own rules](http-semantics.md) |
 | what an audit accepts | [revocations](revocations-always-bite.md), [what a recall reads](what-a-recall-reads.md), [the scope of a waiver](scoped-waivers.md), [confirmed proofs](confirmed-proofs.md), [looking ahead under a member's own rules](expiring-own-certificates.md), [recalls and screening](recalls.md) |
 | restores and rebuilds | [a rebuilt primary checks its replica](checked-rebuilds.md), [a skip is no write](skips-are-no-writes.md), [epochs in verdicts](epochs-in-verdicts.md), [handing over the key of the codes](handing-over-code-keys.md) |
-| operating it | [rolling upgrades](rolling-upgrades.md), [joining, packages and status](joining-and-packages.md), [starting a command](command-start.md) |
+| operating it | [the monitor's one comparison](monitor-one-comparison.md), [rolling upgrades](rolling-upgrades.md), [joining, packages and status](joining-and-packages.md), [starting a command](command-start.md) |
 | what was wrong | [each bug, by its number](bugs), [limits for which we know no fix](limits-without-a-fix.md), [what the review of the language left without a case](language-review.md), [suspicions about tokens and operations](membership-suspicions.md), [what became of every suspicion](suspicions.md), [the final review](final-review.md), [the review of walks and tickets](review-of-walks-and-tickets.md) |
 | reading the code | [an engine that knows no supply chain](general-engine.md), [a class for each form](form-classes.md), [names](names.md), [where we left the first design](first-design.md), [the manual](manual.md) |
 | the past | [raw runs](results), among them [400 machines](results/scale.md), [100 machines](results/hundred-machines.md), [the fuzzers](results/fuzzing.md) and [single features](results/features.md); [the changes on the way to 0.1.0](changes-before-0.1.0.md) |
