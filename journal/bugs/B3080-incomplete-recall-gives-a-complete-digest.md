@@ -16,3 +16,5 @@ An independent test of the clients and connectors found it at 55954b78. The caus
 
 Every missing member is named, and makes the digest incomplete. So that form resolves nothing until it answers, and the digest says why.
 The first case ran nodes of 0.3.0, which this release does not link with. Its fault also arises if only a lot leads to a member that lacks the relations, and the case now sets that up.
+
+An independent reading noted that its case no longer runs nodes of 0.3.0, though their wire versions still overlap with this release's. That scenario is untested.

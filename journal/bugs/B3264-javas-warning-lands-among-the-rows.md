@@ -14,3 +14,5 @@ An independent review of the code against outside contracts found it at 55954b78
 ## Fix
 
 The launcher sends all of Java's own log to standard error.
+
+Its case turns the trained cache off. With the case's heap, Java has no room for that cache and does not start, in 0.4.0 too.

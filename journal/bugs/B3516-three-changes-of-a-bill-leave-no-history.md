@@ -10,6 +10,7 @@
 ## How it showed
 
 It is what the fixes of [B3581](B3581-late-input-clears-a-shipped-lot.md), [B3582](B3582-new-supplier-clears-a-resold-lot.md) and [B3583](B3583-derived-line-leaves-no-history.md) leave. It comes from reading the code, and has no case.
+The same reading suspects a fourth: a maker that is emptied and loaded again forgets its lost lines, though its customers still record its lots.
 
 ## A possible fix
 

@@ -20,4 +20,4 @@ An independent test of the fixes found it at 3115d42b. **It is a regression:** t
 ## Fix
 
 Plain words are a list only if the second has the shape of the first, as the last must. A day needs two numbers under 40.
-`XYZ, LLC` still can't be told from `USA, CHN`, nor `PA66 GF30` from two lots. They are refused, and the message now gives both readings, and says to keep one name whole. So the case has `BYD Co., Ltd` in the place of `XYZ, LLC`.
+`XYZ, LLC` still can't be told from `USA, CHN`, nor `PA66 GF30` from two lots. They are refused, and the message now gives both readings, and says to keep one name whole. So the case has `BYD Co., Ltd` in the place of `XYZ, LLC`, and [B3518](B3518-lists-and-names-are-told-apart-by-shape.md) has what is left.
