@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.peerlog.datalog.engine.api.Queries;
@@ -42,13 +43,25 @@ final class FormServer implements AutoCloseable {
 
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
-      if (exchange.getRequestURI().getPath().endsWith("/forms")) { // It offers no recalls.
-        byte[] list = "{\"forms\": [{\"name\": \"portfolio\"}]}".getBytes(UTF_8);
-        exchange.sendResponseHeaders(200, list.length);
-        exchange.getResponseBody().write(list);
+      String path = exchange.getRequestURI().getPath();
+      if (path.endsWith("/forms")) { // It offers no recalls.
+        send(exchange, "{\"forms\": [{\"name\": \"portfolio\"}]}");
+        return;
+      }
+      if (path.endsWith("/members")) {
+        send(
+            exchange,
+            new ObjectMapper().writeValueAsString(Map.of("members", forms.get().memberNames())));
         return;
       }
       JsonNode request = new ObjectMapper().readTree(exchange.getRequestBody());
+      if (request.has("query")) { // The monitor lists the products.
+        Peers.Answer answer = forms.get().peers.asAuditor(request.path("query").asText());
+        var lines = new AnswerLines(List.of("Product"));
+        answer.cells.forEach(row -> lines.row(Row.of(row.toArray(Value[]::new))));
+        send(exchange, lines, answer.verdict());
+        return;
+      }
       List<String> parameters = new ArrayList<>();
       request
           .path("parameters")
@@ -62,11 +75,22 @@ final class FormServer implements AutoCloseable {
           new SummaryAnswer(ends, filled.summary(), filled::summary, Value.of("a"), () -> false);
       summed.start(ends);
       summed.verdict(filled.answer().verdict());
-      ByteBuffer body = ends.lines.finish(ends.end.join(), Dates.TODAY, null, false, null);
-      exchange.getResponseHeaders().add("Content-Type", "application/x-ndjson");
-      exchange.sendResponseHeaders(200, body.remaining());
-      exchange.getResponseBody().write(body.array(), body.arrayOffset(), body.remaining());
+      send(exchange, ends.lines, ends.end.join());
     }
+  }
+
+  private static void send(HttpExchange exchange, String json) throws IOException {
+    byte[] body = json.getBytes(UTF_8);
+    exchange.sendResponseHeaders(200, body.length);
+    exchange.getResponseBody().write(body);
+  }
+
+  private static void send(HttpExchange exchange, AnswerLines lines, Verdict verdict)
+      throws IOException {
+    ByteBuffer body = lines.finish(verdict, Dates.TODAY, null, false, null);
+    exchange.getResponseHeaders().add("Content-Type", "application/x-ndjson");
+    exchange.sendResponseHeaders(200, body.remaining());
+    exchange.getResponseBody().write(body.array(), body.arrayOffset(), body.remaining());
   }
 
   @Override

@@ -105,6 +105,10 @@ final class Forms {
     return ask(saved, "quantities", "part", part);
   }
 
+  List<String> memberNames() {
+    return members.peers().stream().map(peer -> peer.name().toString()).toList();
+  }
+
   Form form(String name, String... parameters) {
     return form(SAVED, name, parameters);
   }
