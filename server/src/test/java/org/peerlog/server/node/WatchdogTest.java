@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.peerlog.peer.process.Heartbeat;
+import org.peerlog.peer.process.KernelThread;
 import org.peerlog.peer.process.WatchedReads;
 
 /** The test makes each look itself, so nothing here depends on the machine's speed. */
@@ -142,7 +143,8 @@ class WatchdogTest {
     Heartbeat worker = beginTurn(this::readForEver);
     awaitBlocked(worker);
     Duration patience = Duration.ofMillis(PATIENCE_LOOKS * Watchdog.LOOK_MILLIS);
-    try (var ofANode = new Watchdog(List.of(turn::get), patience, changes::add)) {
+    try (var ofANode =
+        new Watchdog(List.of(turn::get), patience, changes::add, WatchdogTest::awaitComputing)) {
       for (int i = 0; i < 10 * PATIENCE_LOOKS; i++) {
         ofANode.look();
       }
@@ -188,6 +190,15 @@ class WatchdogTest {
     while (!worker.isRunnable()) {
       assertThat(end - System.nanoTime()).as("the time left for it to be runnable").isPositive();
     }
+  }
+
+  /** Likewise, any thread of the tests' JVM may wait for a disk for a moment. */
+  private static boolean awaitComputing() {
+    long end = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!KernelThread.doOthersOnlyCompute()) {
+      assertThat(end - System.nanoTime()).as("the time left to see a thread compute").isPositive();
+    }
+    return true;
   }
 
   private void finishRead(Heartbeat worker) {
