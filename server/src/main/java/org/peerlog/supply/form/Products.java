@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.datalog.engine.collection.Ints;
-import org.peerlog.datalog.engine.collection.Longs;
 import org.peerlog.datalog.engine.collection.RowLog;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.memory.MemoryAccount;
@@ -34,10 +33,8 @@ final class Products {
   /** By part: its place plus one, or 0. */
   private final Ints places;
 
-  /** As they are listed. */
+  /** By place, as they are listed. */
   private final RowLog names;
-
-  private final Longs locationsOfNames;
 
   Products(Judgement judgement, MemoryAccount memory) {
     bills = judgement.bills();
@@ -48,11 +45,10 @@ final class Products {
     IntArrays.mergeSort(parts, all::compare);
     places = new Ints(memory);
     names = new RowLog(memory);
-    locationsOfNames = new Longs(memory);
     for (int place = 0; place < parts.length; place++) {
       places.set(parts[place], place + 1);
       byte[] name = listed(all.nameOf(parts[place]));
-      locationsOfNames.set(place, names.add(new Row(name, 0, name.length)));
+      names.add(new Row(name, 0, name.length));
     }
     sets = new ProductSets(parts.length, memory);
     containment = new Containment(bills, holders, sets, this::placeOf, memory);
@@ -114,7 +110,7 @@ final class Products {
   Listing list(int set) {
     var lister = new Lister();
     var name = new Row();
-    sets.forEach(set, place -> lister.add(names.get(locationsOfNames.get(place), name)));
+    sets.forEach(set, place -> lister.add(names.get(place, name)));
     lister.endText();
     return new Listing(lister.count, lister.texts);
   }

@@ -22,11 +22,15 @@ public final class RowSet {
 
   private final MemoryAccount memory;
   private final RowLog rows;
-  private final Longs locations;
-  private int size;
 
-  /** Open addressing. A slot holds a row's hash and then its number plus one, or 0 if free. */
-  private Longs slots;
+  /** By number, or 0 for a row that is not in the table. Only growth reads them, and in order. */
+  private final Ints hashes;
+
+  /**
+   * Open addressing. A slot is 0 if free. Otherwise it holds a row's number plus one, in the bits
+   * of the hash that chose the slot, and the rest of that hash.
+   */
+  private Ints slots;
 
   private int slotCount;
 
@@ -36,8 +40,8 @@ public final class RowSet {
   public RowSet(MemoryAccount memory) {
     this.memory = memory;
     rows = new RowLog(memory);
-    locations = new Longs(memory);
-    slots = locations; // Not read while there are no slots.
+    hashes = new Ints(memory);
+    slots = hashes; // Not read while there are no slots.
   }
 
   /** Whether {@link #add} gave this result for a row that was not there before. */
@@ -79,36 +83,37 @@ public final class RowSet {
   }
 
   /** Starts the loads that adding rows with these hashes will need, so that they overlap. */
-  private void prefetch(int[] hashes, int count) {
+  private void prefetch(int[] coming, int count) {
     if (slotCount == 0) {
       return;
     }
     int mask = slotCount - 1;
     long loaded = 0;
     for (int i = 0; i < count; i++) {
-      loaded += slots.get(hashes[i] & mask);
+      loaded += slots.get(coming[i] & mask);
     }
     for (int i = 0; i < count && slotCount > LARGE_TABLE_SLOTS; i++) {
-      long entry = slots.get(hashes[i] & mask);
-      if ((int) (entry >> Integer.SIZE) == hashes[i] && entry != 0) {
-        loaded += rows.touch(locations.get((int) entry - 1));
+      int entry = slots.get(coming[i] & mask);
+      if (entry != 0 && mayBeOf(entry, coming[i])) {
+        loaded += rows.touch(numberIn(entry));
       }
     }
     prefetched = loaded;
   }
 
   private int add(int hash, long tag, Row key, Row row) {
-    if (size >= (slotCount >> 2) * 3) {
+    if (size() >= (slotCount >> 2) * 3) {
       grow();
     }
     int slot = slotOf(hash, tag, key);
-    long entry = slots.get(slot);
+    int entry = slots.get(slot);
     if (entry != 0) {
-      return ~((int) entry - 1);
+      return ~numberIn(entry);
     }
-    locations.set(size, rows.add(tag, row));
-    slots.set(slot, (long) hash << Integer.SIZE | (size + 1));
-    return size++;
+    rows.write(tag, row);
+    hashes.set(size(), hash);
+    slots.set(slot, entryOf(hash, size(), slotCount));
+    return rows.keepWritten();
   }
 
   /**
@@ -116,13 +121,12 @@ public final class RowSet {
    * hash table's memory.
    */
   public int addUnindexed(Row row) {
-    locations.set(size, rows.add(0, row));
-    return size++;
+    return rows.add(row);
   }
 
   /** The row's number, or -1 if it is absent. */
   public int find(long tag, Row row) {
-    return slotCount == 0 ? -1 : (int) slots.get(slotOf(hash(tag, row), tag, row)) - 1;
+    return slotCount == 0 ? -1 : numberIn(slots.get(slotOf(hash(tag, row), tag, row)));
   }
 
   public Row row(int number) {
@@ -131,23 +135,37 @@ public final class RowSet {
 
   /** As {@link #row(int)}, but reusing a view. */
   public Row row(int number, Row view) {
-    return rows.get(locations.get(number), view);
+    return rows.get(number, view);
   }
 
   public int size() {
-    return size;
+    return rows.size();
   }
 
+  /** Never 0. */
   private static int hash(long tag, Row key) {
-    return (int) key.hash(HashCommon.mix(SecretSeed.VALUE + tag));
+    int hash = (int) key.hash(HashCommon.mix(SecretSeed.VALUE + tag));
+    return hash == 0 ? 1 : hash;
+  }
+
+  private static int entryOf(int hash, int number, int slotCount) {
+    return (hash & -slotCount) | (number + 1);
+  }
+
+  /** It is -1 for a free slot. */
+  private int numberIn(int entry) {
+    return (entry & (slotCount - 1)) - 1;
+  }
+
+  private boolean mayBeOf(int entry, int hash) {
+    return ((entry ^ hash) & -slotCount) == 0;
   }
 
   /** The slot that holds the key, or else the free one where it belongs. */
   private int slotOf(int hash, long tag, Row key) {
     int slot = hash & (slotCount - 1);
-    for (long entry; (entry = slots.get(slot)) != 0; slot = (slot + 1) & (slotCount - 1)) {
-      if ((int) (entry >> Integer.SIZE) == hash
-          && rows.holds(locations.get((int) entry - 1), tag, key)) {
+    for (int entry; (entry = slots.get(slot)) != 0; slot = (slot + 1) & (slotCount - 1)) {
+      if (mayBeOf(entry, hash) && rows.holds(numberIn(entry), tag, key)) {
         break;
       }
     }
@@ -157,7 +175,7 @@ public final class RowSet {
   /** Makes the table so large that one more row fills at most three quarters of it. */
   private void grow() {
     int count = Math.max(slotCount, FIRST_SLOTS);
-    while (size >= (count >> 2) * 3) {
+    while (size() >= (count >> 2) * 3) {
       if (count == MOST_SLOTS) {
         throw MemoryLimitException.tooLarge();
       }
@@ -166,11 +184,11 @@ public final class RowSet {
     if (count == slotCount) {
       return;
     }
-    var larger = new Longs(memory, count);
-    for (int slot = 0; slot < slotCount; slot++) {
-      long entry = slots.get(slot);
-      if (entry != 0) {
-        place(entry, larger, count);
+    var larger = new Ints(memory, count);
+    for (int number = 0; number < size(); number++) {
+      int hash = hashes.get(number);
+      if (hash != 0) {
+        place(hash, number, larger, count);
       }
     }
     if (slotCount > 0) {
@@ -180,11 +198,11 @@ public final class RowSet {
     slotCount = count;
   }
 
-  private static void place(long entry, Longs table, int count) {
-    int slot = (int) (entry >> Integer.SIZE) & (count - 1);
+  private static void place(int hash, int number, Ints table, int count) {
+    int slot = hash & (count - 1);
     while (table.get(slot) != 0) {
       slot = (slot + 1) & (count - 1);
     }
-    table.set(slot, entry);
+    table.set(slot, entryOf(hash, number, count));
   }
 }
