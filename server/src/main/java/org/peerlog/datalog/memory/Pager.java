@@ -16,6 +16,12 @@ final class Pager {
   /** Pages may always hold this share, since work that has none can't get on. */
   private static final double LEAST_SHARE = 0.05;
 
+  /**
+   * And they leave once all accounts hold this share. It is a little under half, at which other work
+   * would be told that memory is short.
+   */
+  private static final double NODES_SHARE = 15.0 / 32;
+
   private final MemoryAccount memory;
   private final Queue<Pages.Page> onHeap = new ArrayDeque<>(0);
   private long heapBytes;
@@ -37,7 +43,7 @@ final class Pager {
   /** Frees up to twice the room that is wanted, so that an account shrinks when others grow. */
   void makeRoom(int wantedBytes) {
     long least = Math.max(heapBytes - 2L * wantedBytes, (long) (LEAST_SHARE * limitBytes()));
-    while (heapBytes > least && (memory.share() > USUAL_SHARE || memory.isMemoryShort())) {
+    while (heapBytes > least && holdsTooMuch()) {
       Pages.Page oldest = onHeap.element();
       if (oldest.wasUsed()) {
         onHeap.add(onHeap.remove());
@@ -47,6 +53,10 @@ final class Pager {
         return;
       }
     }
+  }
+
+  private boolean holdsTooMuch() {
+    return memory.share() > USUAL_SHARE || memory.budget.heldBytes() > NODES_SHARE * limitBytes();
   }
 
   private long limitBytes() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sun.management.ThreadMXBean;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -87,6 +88,8 @@ public final class NightBenchmark {
   private final List<Machine> machines = new ArrayList<>();
   private final Traffic spilled = new Traffic();
   private final Traffic keptReads = new Traffic();
+  private final List<PageCache> caches =
+      List.of(new PageCache(HEAP_BYTES / 8), new PageCache(HEAP_BYTES / 4));
   private final MemoryBudget originsMemory = new MemoryBudget(HEAP_BYTES / 2, new CountedSpill());
   private final KeptStore kept =
       new KeptStore(
@@ -115,6 +118,42 @@ public final class NightBenchmark {
       writtenBytes = 0;
       return all;
     }
+  }
+
+  /** Counts what a system's cache of that size would read from the disk, with no reading ahead. */
+  private static final class PageCache {
+    private static final int BLOCK_BYTES = 4096;
+
+    private final LongLinkedOpenHashSet blocks = new LongLinkedOpenHashSet();
+    private final long bytes;
+    private long missedBytes;
+
+    PageCache(long bytes) {
+      this.bytes = bytes;
+    }
+
+    void use(Object file, int offset, int length, boolean isRead) {
+      for (int at = offset / BLOCK_BYTES; at * BLOCK_BYTES < offset + length; at++) {
+        boolean isNew = blocks.addAndMoveToLast((long) file.hashCode() << Integer.SIZE | at);
+        missedBytes += isNew && isRead ? BLOCK_BYTES : 0;
+        if ((long) BLOCK_BYTES * blocks.size() > bytes) {
+          blocks.removeFirstLong();
+        }
+      }
+    }
+
+    String take() {
+      String all = "%d MB past a cache of %d".formatted(missedBytes >> 20, bytes >> 20);
+      missedBytes = 0;
+      return all;
+    }
+  }
+
+  private void use(Traffic traffic, Object file, int offset, int length, boolean isRead) {
+    traffic.reads += isRead ? 1 : 0;
+    traffic.readBytes += isRead ? length : 0;
+    traffic.writtenBytes += isRead ? 0 : length;
+    caches.forEach(cache -> cache.use(file, offset, length, isRead));
   }
 
   private NightBenchmark(int member) {
@@ -184,6 +223,7 @@ public final class NightBenchmark {
           digest,
           verdict.missing(),
           verdict.stats());
+      System.out.println("  the disk: " + caches.stream().map(PageCache::take).toList());
       memory.close();
     }
 
@@ -311,14 +351,13 @@ public final class NightBenchmark {
           new Extent() {
             @Override
             public void read(int offset, ByteBuffer into) {
-              spilled.reads++;
-              spilled.readBytes += into.remaining();
+              use(spilled, stored, offset, into.remaining(), true);
               into.put(stored, offset, into.remaining());
             }
 
             @Override
             public void write(int offset, ByteBuffer changed) {
-              spilled.writtenBytes += changed.remaining();
+              use(spilled, stored, offset, changed.remaining(), false);
               changed.get(stored, offset, changed.remaining());
             }
           };
@@ -345,14 +384,13 @@ public final class NightBenchmark {
 
     @Override
     public boolean read(String name, int offset, byte[] into, int length) {
-      keptReads.reads++;
-      keptReads.readBytes += length;
+      use(keptReads, name, offset, length, true);
       return files.read(name, offset, into, length);
     }
 
     @Override
     public boolean write(String name, int offset, byte[] bytes, int length) {
-      keptReads.writtenBytes += length;
+      use(keptReads, name, offset, length, false);
       return files.write(name, offset, bytes, length);
     }
 

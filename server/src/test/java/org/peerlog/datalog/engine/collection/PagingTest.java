@@ -96,6 +96,37 @@ class PagingTest {
   }
 
   @Test
+  void pagesAloneNeverMakeMemoryShortForOthers() {
+    MemoryAccount other = budget.open(new Asker(1, "other"));
+    other.reserve(budget.limitBytes() / 4);
+    var longs = new Longs(memory);
+    for (int index = 0; index < LENGTH; index++) {
+      longs.set(index, index);
+      assertThat(other.isMemoryShort()).isFalse();
+    }
+  }
+
+  /** A name of a part and its maker's take 18 bytes, and a walk meets them again in any order. */
+  @Test
+  void aSetIsNotReadFromDiskWhileTwiceItsRowsBytesFit() {
+    var random = new SplittableRandom(1);
+    var large = new MemoryBudget(64 << 20, disk);
+    MemoryAccount account = large.open(new Asker(0, "tester"));
+    account.allowPaging();
+    var set = new RowSet(account);
+    for (int number = 0; number < 0.4 * large.limitBytes() / (2 * 18); number++) {
+      assertThat(set.add(0, part(number))).isEqualTo(number);
+      int earlier = random.nextInt(number + 1);
+      assertThat(set.find(0, part(earlier))).isEqualTo(earlier);
+    }
+    assertThat(disk.reads).isZero();
+  }
+
+  private static Row part(int number) {
+    return Row.of(Value.of(Long.toString(100_000_000_000L + number)), Value.of("m123"));
+  }
+
+  @Test
   void aFullDiskEndsTheWorkAsTooLarge() {
     disk.mostExtents = 10;
     assertThatThrownBy(() -> fill(new Longs(memory), LENGTH))
@@ -124,6 +155,7 @@ class PagingTest {
   private static final class Disk implements SpillSpace, SpillSpace.Area {
     final List<byte[]> extents = new ArrayList<>();
     int mostExtents = Integer.MAX_VALUE;
+    int reads;
 
     @Override
     public Area open() {
@@ -141,6 +173,7 @@ class PagingTest {
       return new Extent() {
         @Override
         public void read(int offset, ByteBuffer into) {
+          reads++;
           into.put(stored, offset, into.remaining());
         }
 

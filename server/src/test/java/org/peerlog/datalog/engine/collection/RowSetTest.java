@@ -2,14 +2,18 @@ package org.peerlog.datalog.engine.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.peerlog.datalog.fairness.Asker;
+import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryBudget;
+import org.peerlog.datalog.memory.MemoryLimitException;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
@@ -36,6 +40,46 @@ class RowSetTest {
       assertThat(set.row(RowSet.numberOf(added)).values()).isEqualTo(values);
     }
     assertThat(set.size()).isEqualTo(seen.size());
+  }
+
+  /** Rows end on both sides of a page's end, and memory runs out now and then. */
+  @Test
+  void keepsEachRowThatItHasTakenWhateverItsLength() {
+    var budget = new MemoryBudget(1L << 30);
+    MemoryAccount memory = budget.open(new Asker(0, "tester"));
+    var set = new RowSet(memory);
+    List<Row> rows = new ArrayList<>();
+    Map<List<Object>, Integer> indexed = new HashMap<>();
+    int refused = 0;
+    for (int i = 0; i < 60_000; i++) {
+      var bytes = new byte[i / 100 % 4 == 0 ? random.nextInt(8175, 8200) : random.nextInt(4)];
+      random.nextBytes(bytes);
+      Row row = new Row(bytes, 0, bytes.length);
+      long tag = bytes.length == 8191 ? 0 : bytes.length; // Rows of one tag must be of one width.
+      tag = bytes.length == 0 ? -1 : tag;
+      long crowding = random.nextInt(5) == 0 ? budget.limitBytes() - memory.reservedBytes() : 0;
+      memory.reserve(crowding);
+      try {
+        if (random.nextBoolean()) {
+          assertThat(set.addUnindexed(row)).isEqualTo(rows.size());
+          rows.add(row);
+        } else if (indexed.get(List.of(tag, row)) instanceof Integer known) {
+          assertThat(set.add(tag, row)).isEqualTo(~known);
+        } else {
+          assertThat(set.add(tag, row)).isEqualTo(rows.size());
+          indexed.put(List.of(tag, row), rows.size());
+          rows.add(row);
+        }
+      } catch (MemoryLimitException _) {
+        refused++;
+      }
+      memory.release(crowding);
+    }
+    assertThat(refused).isPositive();
+    assertThat(IntStream.range(0, set.size()).mapToObj(set::row).toList().equals(rows)).isTrue();
+    indexed.forEach(
+        (key, number) ->
+            assertThat(set.find((long) key.getFirst(), (Row) key.getLast())).isEqualTo(number));
   }
 
   /** Values that differ in their type, their length or one byte, on both sides of every limit. */
