@@ -105,6 +105,16 @@ public final class NodeHealth {
     return new IntOpenHashSet(shunnedUntil.keySet());
   }
 
+  /** See {@link TwinLoads#twinOfFull}. */
+  int twinOfFull(int node, Directory directory, long now) {
+    return twins.twinOfFull(node, directory, now);
+  }
+
+  /** Whether that twin is well, and has lately said that it could take much more work. */
+  boolean hasTimeToSpare(int node, long now) {
+    return twins.hasTimeToSpare(node, now) && !isSilent(node) && !troubled(now).contains(node);
+  }
+
   /** Those too that are busy, and that this query is to go round. */
   IntSet shunned(long query, boolean isOverload, Directory directory, long now) {
     IntSet shunned = troubled(now);

@@ -69,6 +69,7 @@ public final class QueryCoordinator {
   private final ReportedNames names;
   private final FaultHistory faults;
   private final SuspectWatch suspects;
+  private final TwinWatch twins;
   private final AttemptFactory factory;
   private final TriedRoutes triedRoutes = new TriedRoutes();
 
@@ -123,6 +124,7 @@ public final class QueryCoordinator {
     var shared = new Attempt.Shared(query, deadline, memory, results, blame);
     factory = new AttemptFactory(context, question, load, shared, keepers, faults, triedRoutes);
     suspects = new SuspectWatch(context, routePlanner, blame, startedAt);
+    twins = new TwinWatch(context, query, routePlanner, results);
   }
 
   public void start() {
@@ -362,6 +364,12 @@ public final class QueryCoordinator {
     if (waits.serves(node, serving, attempts) && state instanceof AwaitingPeer) {
       routePlanner.forgetFaults();
       startAttempt();
+    } else if (state instanceof Running(Attempt attempt)) {
+      int left = twins.leave(node, serving, attempt, context.nowMillis());
+      if (left >= 0) {
+        holdVersionsOf(left);
+        retryAfter(0);
+      }
     }
   }
 
@@ -519,6 +527,7 @@ public final class QueryCoordinator {
       hedge();
       return;
     }
+    twins.look(attempt, now);
     attempt.sendDue(now);
     attempt.probes.probeQuietNodes(now, attempt.millisAtStake(now));
     attempt.probes.probeIfStalled(now);

@@ -34,10 +34,13 @@ final class RoutePlanner {
   private final int originPeer;
 
   /**
-   * Then it keeps to its origin's usual copies, however busy. They have the tokens of what it has
+   * Then it begins at its origin's usual copies, however busy. They have the tokens of what it has
    * kept, and the others would have to work every record out. See journal/later-nights.md.
    */
-  private final boolean hasMinutes;
+  final boolean hasMinutes;
+
+  /** By each node that it has left since, the twin that it has moved to; see {@link TwinWatch}. */
+  private final Int2IntMap moves = new Int2IntOpenHashMap(0);
 
   private final NodeHealth health;
   private final LongSet unavailable = new LongOpenHashSet(0);
@@ -212,10 +215,34 @@ final class RoutePlanner {
         originNode, originPeer, down, health.suspects(), shunned, new LongOpenHashSet(unavailable));
   }
 
+  /** After a failed link, routes no longer go by load. */
+  boolean mayMoveTo(int twin) {
+    return cuts.isEmpty()
+        && !moves.containsKey(twin)
+        && !moves.containsValue(twin)
+        && !lacksOriginAt(twin);
+  }
+
+  /** Returns false, and changes nothing, if it may not. */
+  boolean move(int from, int twin) {
+    if (from == originNode || !mayMoveTo(twin)) {
+      return false;
+    }
+    moves.put(from, twin);
+    return true;
+  }
+
   private IntSet shunned(long now) {
-    return hasMinutes
-        ? health.troubled(now)
-        : health.shunned(query, load.expectsLoad(), context.directory(), now);
+    if (!hasMinutes) {
+      return health.shunned(query, load.expectsLoad(), context.directory(), now);
+    }
+    IntSet shunned = health.troubled(now);
+    for (Int2IntMap.Entry move : moves.int2IntEntrySet()) {
+      if (!shunned.contains(move.getIntValue())) {
+        shunned.add(move.getIntKey());
+      }
+    }
+    return shunned;
   }
 
   private @Nullable IntSet cover(IntSet down, List<Peer> called) {

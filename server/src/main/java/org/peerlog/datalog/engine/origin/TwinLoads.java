@@ -20,6 +20,13 @@ import org.peerlog.datalog.directory.Peer;
  * that lies can only move reads between the copies of its own peers.
  */
 final class TwinLoads {
+  static final int NO_TWIN = -1;
+
+  /** A long walk may leave a node that is so busy, for a twin that is less busy than the next. */
+  private static final double WORTH_LEAVING = 0.8;
+
+  private static final double WORTH_JOINING = 0.6;
+
   /** Below this, a node keeps the queries that parity gives it. */
   private static final double BUSY = 0.4;
 
@@ -48,7 +55,6 @@ final class TwinLoads {
 
   private static final long WARMING_MILLIS = 60_000;
   private static final long NEVER = Long.MIN_VALUE / 2;
-  private static final int NO_TWIN = -1;
 
   private Int2ObjectMap<Twin> twins = new Int2ObjectOpenHashMap<>(0);
   private @Nullable Directory placedBy;
@@ -92,6 +98,18 @@ final class TwinLoads {
   boolean isTwin(int node, Directory directory) {
     follow(directory);
     return twins.containsKey(node);
+  }
+
+  /** It is {@link #NO_TWIN} too unless that node is nearly full. */
+  int twinOfFull(int node, Directory directory, long now) {
+    follow(directory);
+    return twins.get(node) instanceof Twin twin && twin.fadedLoad(now) >= WORTH_LEAVING
+        ? twin.other
+        : NO_TWIN;
+  }
+
+  boolean hasTimeToSpare(int node, long now) {
+    return twins.get(node) instanceof Twin twin && twin.loadAt(now) < WORTH_JOINING;
   }
 
   /**
