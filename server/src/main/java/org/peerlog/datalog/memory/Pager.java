@@ -17,8 +17,8 @@ final class Pager {
   private static final double LEAST_SHARE = 0.05;
 
   /**
-   * And they leave once all accounts hold this share. It is a little under half, at which other work
-   * would be told that memory is short.
+   * And they leave once all accounts hold this share. It is a little under half, at which other
+   * work would be told that memory is short.
    */
   private static final double NODES_SHARE = 15.0 / 32;
 

@@ -161,7 +161,9 @@ public final class NightBenchmark {
     directory =
         new Directory(
             1,
-            IntStream.range(0, count).mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, "")).toList(),
+            IntStream.range(0, count)
+                .mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, ""))
+                .toList(),
             IntStream.range(0, count)
                 .mapToObj(i -> new Peer(i, Value.of(WORLD.peers().get(i)), i, count - 1 - i))
                 .toList());
@@ -188,7 +190,10 @@ public final class NightBenchmark {
   private static int partsOf(int peer) {
     var reached = new LongOpenHashSet(Portfolios.productsOf(WORLD, peer));
     for (var due = new LongArrayList(reached); !due.isEmpty(); ) {
-      StandardFacts.billOf(WORLD, due.popLong()).longStream().filter(reached::add).forEach(due::add);
+      StandardFacts.billOf(WORLD, due.popLong())
+          .longStream()
+          .filter(reached::add)
+          .forEach(due::add);
     }
     return reached.size();
   }

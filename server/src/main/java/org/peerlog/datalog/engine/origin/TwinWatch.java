@@ -51,8 +51,8 @@ final class TwinWatch {
   }
 
   /**
-   * Polls the twin of each full node that has owed one reply since the last look. It needs no alarm,
-   * since a query wakes at least once a second.
+   * Polls the twin of each full node that has owed one reply since the last look. It needs no
+   * alarm, since a query wakes at least once a second.
    */
   void look(Attempt attempt, long now) {
     if (now < looksAt) {
