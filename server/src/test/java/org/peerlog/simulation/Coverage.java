@@ -22,6 +22,7 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     run.count("frames", wiretap.frames());
     run.count("visits", wiretap.visits());
     run.count("visits of long walks", wiretap.longVisits());
+    run.count("polls of a full node's twin", wiretap.twinPolls());
     run.count("frames with a walk's calls for tables", wiretap.tableCalls());
     run.count("parcels", wiretap.sealedBatches());
     run.count("parcels under a stale key", wiretap.unopened());

@@ -68,7 +68,7 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--busy", description = "Have nodes be busy at random; goes with --paths.")
   boolean busy;
 
-  @Option(names = "--twins", description = "Have twins share reads by load; goes with --liar.")
+  @Option(names = "--twins", description = "Have twins share reads; goes with --liar and --far.")
   boolean twins;
 
   @Option(names = "--far", description = "Put the nodes far apart, for walks and paths.")
@@ -133,6 +133,9 @@ final class Simulate implements Callable<Integer> {
   private Coverage run(long seed) {
     if (threeCopies) {
       return Simulation.runWithThreeCopies(seed, lostDisks, trace);
+    }
+    if (twins && far) {
+      return Simulation.runWithFullTwins(seed, liar, trace);
     }
     if (twins) {
       return Simulation.runWithTwins(seed, liar, trace);

@@ -180,6 +180,31 @@ final class Simulation {
   }
 
   /**
+   * Walks are slow, and half of the twins are always full. So in those seeds where every query
+   * counts as having minutes, a walk leaves one twin for the other on its way.
+   */
+  static Coverage runWithFullTwins(long seed, boolean hasLiar, boolean tracing) {
+    var run =
+        new Simulation(
+            seed,
+            Workload::drawForWalks,
+            /* proving= */ false,
+            Learning.NONE,
+            Placement.TWINS,
+            tracing);
+    run.network.latency += SECOND / 25;
+    var loads = new Dice(seed + (1L << 41));
+    for (SimulatedNode node : run.network.nodes) {
+      int percent = loads.pick(0, 100);
+      node.busyPercent = () -> percent;
+    }
+    run.hasOutages = seed % 4 == 3;
+    Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
+    Coverage coverage = run.run();
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /**
    * Round trips take over 10 ms, so batches go directly and rounds keep another pace. Even seeds
    * learn paths, and odd ones ask pulled walks. Every third has busy nodes.
    */

@@ -100,6 +100,18 @@ class SimulationTest {
 
   @Test
   @Tag("long")
+  void everyPromiseHoldsWhenWalksLeaveFullTwins() {
+    Coverage coverage =
+        LongStream.range(0, 240)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithFullTwins(seed, seed >= 180, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("polls of a full node's twin")).isGreaterThan(10);
+  }
+
+  @Test
+  @Tag("long")
   void everyPromiseHoldsWhenNodesAreFarApart() {
     Coverage coverage =
         LongStream.range(0, 60)

@@ -143,6 +143,7 @@ final class Wiretap {
   private long sealed;
   private long visits;
   private long longVisits;
+  private long twinPolls;
   private long tableCalls;
   private long unopened;
   private long fingerprint;
@@ -190,6 +191,7 @@ final class Wiretap {
       tableCalls++;
       offers.queries.add(calls.query());
     }
+    twinPolls += message instanceof Message.Poll poll && poll.attempt() < 0 ? 1 : 0;
     if (message instanceof Visit visit) {
       visits++;
       longVisits += visit.isLong() ? 1 : 0;
@@ -253,6 +255,10 @@ final class Wiretap {
 
   long visits() {
     return visits;
+  }
+
+  long twinPolls() {
+    return twinPolls;
   }
 
   long longVisits() {
