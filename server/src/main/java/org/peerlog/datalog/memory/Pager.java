@@ -22,9 +22,23 @@ final class Pager {
    */
   private static final double NODES_SHARE = 15.0 / 32;
 
+  /**
+   * A log's pages leave sooner, since an account evicts only its own. They would otherwise keep the
+   * room that another account's pages are used in.
+   */
+  private static final double NODES_SHARE_FOR_LOGS = 14.0 / 32;
+
+  /** For each page that comes to the heap. */
+  private static final int MOST_LOG_PAGES_LEAVING = 16;
+
   private final MemoryAccount memory;
   private final Queue<Pages.Page> onHeap = new ArrayDeque<>(0);
   private long heapBytes;
+
+  /**
+   * Those of logs that are full and have never left, oldest first. They are not among the others.
+   */
+  private final Queue<Pages.Page> ofLogs = new ArrayDeque<>(0);
 
   Pager(MemoryAccount memory) {
     this.memory = memory;
@@ -40,10 +54,22 @@ final class Pager {
     heapBytes += page.length;
   }
 
-  /** Frees up to twice the room that is wanted, so that an account shrinks when others grow. */
+  void addOfLog(Pages.Page page) {
+    ofLogs.add(page);
+  }
+
+  /** Frees more room than is wanted, so that an account shrinks when others grow. */
   void makeRoom(int wantedBytes) {
+    for (int left = MOST_LOG_PAGES_LEAVING;
+        left > 0 && !ofLogs.isEmpty() && holdsMoreThan(NODES_SHARE_FOR_LOGS);
+        left--) {
+      if (!ofLogs.element().evict()) {
+        return;
+      }
+      ofLogs.remove();
+    }
     long least = Math.max(heapBytes - 2L * wantedBytes, (long) (LEAST_SHARE * limitBytes()));
-    while (heapBytes > least && holdsTooMuch()) {
+    while (heapBytes > least && holdsMoreThan(NODES_SHARE)) {
       Pages.Page oldest = onHeap.element();
       if (oldest.wasUsed()) {
         onHeap.add(onHeap.remove());
@@ -55,8 +81,8 @@ final class Pager {
     }
   }
 
-  private boolean holdsTooMuch() {
-    return memory.share() > USUAL_SHARE || memory.budget.heldBytes() > NODES_SHARE * limitBytes();
+  private boolean holdsMoreThan(double nodesShare) {
+    return memory.share() > USUAL_SHARE || memory.budget.heldBytes() > nodesShare * limitBytes();
   }
 
   private long limitBytes() {

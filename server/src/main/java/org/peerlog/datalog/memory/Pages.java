@@ -28,6 +28,7 @@ public final class Pages {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final MemoryAccount memory;
+  private final boolean isLog;
 
   // As in a page table, a gap makes the next access take the slow way, which notes it.
   private byte[] @Nullable [] readable = new byte[4][];
@@ -35,8 +36,19 @@ public final class Pages {
   private Page[] pages = new Page[4];
   private int count;
 
+  /** A log's newest page, which stays on the heap. */
+  private @Nullable Page beingLogged;
+
   public Pages(MemoryAccount memory) {
+    this(memory, /* isLog= */ false);
+  }
+
+  /**
+   * @param isLog whether they are written in order, and then not used for a long time
+   */
+  public Pages(MemoryAccount memory, boolean isLog) {
     this.memory = memory;
+    this.isLog = isLog;
   }
 
   /** Adds a page of zeros, and returns its number. */
@@ -149,7 +161,12 @@ public final class Pages {
       memory.reserve(length);
       byte[] loaded = saved == null ? new byte[length] : saved.read(0, length);
       bytes = loaded;
-      if (pager != null) {
+      if (pager != null && isLog && saved == null) {
+        if (beingLogged != null) {
+          pager.addOfLog(beingLogged);
+        }
+        beingLogged = this;
+      } else if (pager != null) {
         pager.add(this);
       }
       return loaded;

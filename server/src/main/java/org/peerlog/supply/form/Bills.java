@@ -78,8 +78,8 @@ final class Bills {
     firstUnreached = new Ints(memory);
     tally = new Tally(memory);
     usesOf = new Chains(memory);
-    assemblies = new Ints(memory);
-    components = new Ints(memory);
+    assemblies = Ints.forLog(memory);
+    components = Ints.forLog(memory);
   }
 
   /** Counts the lines that came outside a pack. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.Chains;
+import org.peerlog.datalog.engine.collection.DeferredLongs;
 import org.peerlog.datalog.engine.collection.Ints;
 import org.peerlog.datalog.engine.collection.Longs;
 import org.peerlog.datalog.engine.collection.RowSet;
@@ -35,7 +36,6 @@ final class EvidenceRows {
   // A row is a long: its pattern plus one, and then its first and last days since NO_DAY.
   private static final int DAY_BITS = 22;
   private static final int MOST_PATTERNS = (1 << (Long.SIZE - 2 * DAY_BITS)) - 1;
-  private static final long NO_ROW = 0;
 
   /** Before every date. */
   private static final int NO_DAY = -(1 << 20);
@@ -55,8 +55,8 @@ final class EvidenceRows {
   private final Row undatedPack = new Row();
   private final Tally tally;
 
-  /** By part: its first row, or {@link #NO_ROW}. Most parts have no other. */
-  private final Longs firstRows;
+  /** By part: its first row, or 0. Most parts have no other. */
+  private final DeferredLongs firstRows;
 
   private final Longs laterRows;
   private int laterCount;
@@ -70,7 +70,7 @@ final class EvidenceRows {
     this.memory = memory;
     patternNumbers = new RowSet(memory);
     bases = new Ints(memory);
-    firstRows = new Longs(memory);
+    firstRows = new DeferredLongs(memory);
     laterRows = new Longs(memory);
     laterByPart = new Chains(memory);
     tally = new Tally(memory);
@@ -127,8 +127,8 @@ final class EvidenceRows {
 
   private void add(int part, int pattern, int first, int last) {
     newestRow = ((pattern + 1L) << DAY_BITS | (first - NO_DAY)) << DAY_BITS | (last - NO_DAY);
-    if (firstRows.get(part) == NO_ROW) {
-      firstRows.set(part, newestRow);
+    if (hasNone(part)) {
+      firstRows.add(part, newestRow);
     } else {
       laterRows.set(laterCount++, newestRow);
       laterByPart.add(part);
@@ -140,7 +140,7 @@ final class EvidenceRows {
   }
 
   boolean hasNone(int part) {
-    return firstRows.get(part) == NO_ROW;
+    return firstRows.isZero(part);
   }
 
   /** Whether some row says that the part has a bill, and none that it is raw. */

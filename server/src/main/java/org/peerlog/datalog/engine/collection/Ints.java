@@ -15,6 +15,7 @@ public final class Ints {
   private final MemoryAccount memory;
   private int[] first = NONE;
   private @Nullable Pages rest;
+  private boolean isLog;
 
   public Ints(MemoryAccount memory) {
     this.memory = memory;
@@ -26,6 +27,13 @@ public final class Ints {
     if (memory.allowsWhole((long) Integer.BYTES * length)) {
       resize(length);
     }
+  }
+
+  /** For one that is written in order, and then not used for a long time. It pages out first. */
+  public static Ints forLog(MemoryAccount memory) {
+    var log = new Ints(memory);
+    log.isLog = true;
+    return log;
   }
 
   public int get(int index) {
@@ -59,7 +67,7 @@ public final class Ints {
       return;
     }
     if (rest == null) {
-      rest = new Pages(memory);
+      rest = new Pages(memory, isLog);
     }
     rest.setInt(placeOf(index), value);
   }

@@ -40,7 +40,7 @@ public final class RowSet {
   public RowSet(MemoryAccount memory) {
     this.memory = memory;
     rows = new RowLog(memory);
-    hashes = new Ints(memory);
+    hashes = Ints.forLog(memory);
     slots = hashes; // Not read while there are no slots.
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.api.AnswerListener;
 import org.peerlog.datalog.engine.api.KeyedRows;
-import org.peerlog.datalog.engine.collection.Longs;
+import org.peerlog.datalog.engine.collection.DeferredLongs;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;
@@ -37,7 +37,7 @@ final class SentRows {
   private final DistinctRows whole;
 
   /** By key, one of the two constants, or else a hash, which is odd. */
-  private final Longs firstRows;
+  private final DeferredLongs firstRows;
 
   private final FoundRows foundByKey;
   private final ByteWriter block = new ByteWriter(0);
@@ -62,7 +62,7 @@ final class SentRows {
     this.memory = memory;
     this.listener = listener;
     whole = new DistinctRows(memory);
-    firstRows = new Longs(memory);
+    firstRows = new DeferredLongs(memory);
     foundByKey = new FoundRows(memory);
   }
 
@@ -98,11 +98,11 @@ final class SentRows {
    * @param calls see {@link KeyedRows#add}
    */
   boolean addByKey(int key, Row rest, IntArrayList calls) {
-    if (firstRows.get(key) != NO_ROW) {
+    if (!firstRows.isZero(key)) {
       return false;
     }
     foundByKey.add(key, /* isOfWalk= */ true);
-    firstRows.set(key, hashOf(rest));
+    firstRows.add(key, hashOf(rest));
     countByKey++;
     if (keyed != null) {
       count++;
@@ -180,7 +180,7 @@ final class SentRows {
     int key = RowSet.numberOf(requireNonNull(keys).add(0, view));
     long first = firstRows.get(key);
     if (first == NO_ROW) {
-      firstRows.set(key, WHOLE_ROWS);
+      firstRows.add(key, WHOLE_ROWS);
     } else if (first == hashOf(view.wrap(row.bytes(), view.to(), row.to()))) {
       foundByKey.add(key, isOfWalk);
       return true;

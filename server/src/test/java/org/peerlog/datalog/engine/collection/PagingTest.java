@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +125,57 @@ class PagingTest {
 
   private static Row part(int number) {
     return Row.of(Value.of(Long.toString(100_000_000_000L + number)), Value.of("m123"));
+  }
+
+  @ParameterizedTest(name = "one read in {0} steps")
+  @ValueSource(ints = {3, 1000, 100_000})
+  void deferredWritesGiveWhatPlainOnesDo(int stepsForARead) {
+    var random = new SplittableRandom(stepsForARead);
+    var longs = new DeferredLongs(memory);
+    var model = new long[LENGTH];
+    for (int step = 0; step < LENGTH; step++) {
+      int index = random.nextInt(LENGTH);
+      assertThat(longs.isZero(index)).isEqualTo(model[index] == 0);
+      if (random.nextInt(stepsForARead) == 0) {
+        assertThat(longs.get(index)).isEqualTo(model[index]);
+      }
+      long bits = random.nextBoolean() ? random.nextLong() : 1L << random.nextInt(Long.SIZE);
+      longs.add(index, bits);
+      model[index] |= bits;
+    }
+    assertThat(IntStream.range(0, LENGTH).mapToLong(longs::get).toArray()).isEqualTo(model);
+  }
+
+  @Test
+  void deferredWritesReadNothingFromTheDisk() {
+    var random = new SplittableRandom(1);
+    var longs = new DeferredLongs(memory);
+    for (int step = 0; step < LENGTH; step++) {
+      int index = LENGTH + random.nextInt(LENGTH);
+      if (longs.isZero(index)) {
+        longs.add(index, index);
+      }
+    }
+    assertThat(disk.extents).isNotEmpty();
+    assertThat(disk.reads).isZero();
+  }
+
+  @Test
+  void oneAccountsLogLeavesTheRoomToThePagesThatAnotherUses() {
+    var large = new MemoryBudget(64 << 20, disk);
+    MemoryAccount logging = large.open(new Asker(0, "tester"));
+    MemoryAccount working = large.open(new Asker(0, "tester"));
+    logging.allowPaging();
+    working.allowPaging();
+    var random = new SplittableRandom(1);
+    var log = Ints.forLog(logging);
+    var table = new Ints(working);
+    for (int size = 1; size < large.limitBytes() / 3 / Integer.BYTES; size++) {
+      log.set(size, size);
+      table.set(size, table.get(random.nextInt(size)) + 1);
+    }
+    assertThat(disk.reads).isZero();
+    assertThat(log.get(LENGTH)).isEqualTo(LENGTH);
   }
 
   @Test
