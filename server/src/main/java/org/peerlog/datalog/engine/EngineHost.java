@@ -59,6 +59,9 @@ public interface EngineHost extends WorkerClocks {
   /** This node has dropped a query's tables, and told its origin why. */
   default void gaveUp(int originNode, Message.Fault fault) {}
 
+  /** A query that was asked here has taken long. The text names nodes, times and counts. */
+  default void wasSlow(long query, String visits) {}
+
   /** A bug in the engine, which ended one query. */
   void crashed(long query, RuntimeException error);
 }

@@ -100,6 +100,7 @@ final class Peers {
   private BiPredicate<Integer, Integer> isCut = (_, _) -> false;
   private final List<Delivery> held = new ArrayList<>();
   private final List<Disclosures.Disclosure> disclosed = new ArrayList<>();
+  final List<String> slowQueries = new ArrayList<>();
   IntPredicate isLagging = _ -> false;
   private IntPredicate isCongested = _ -> false;
   private IntPredicate lacksOrigin = _ -> false;
@@ -802,6 +803,11 @@ final class Peers {
     @Override
     public int wireVersion(int other) {
       return wireVersion;
+    }
+
+    @Override
+    public void wasSlow(long query, String visits) {
+      slowQueries.add(visits);
     }
 
     @Override

@@ -111,7 +111,8 @@ public final class QueryCoordinator {
             memory,
             listener,
             (peer, node, work) -> triedRoutes.doubt(peer, node, work, context.nowMillis()),
-            this::namedEpoch);
+            this::namedEpoch,
+            startedAt);
     routePlanner = new RoutePlanner(context, query, question, load);
     blame = new Blame(context, query, question.origin(), routePlanner);
     waits = new PeerWatch(context, query, routePlanner, blame, results, listener, startedAt);
@@ -166,6 +167,10 @@ public final class QueryCoordinator {
     return state instanceof Done;
   }
 
+  public VisitTimes visitTimes() {
+    return results.visitTimes;
+  }
+
   public boolean isRunning(long id) {
     return state instanceof Running(Attempt attempt) && attempt.id == id;
   }
@@ -199,6 +204,8 @@ public final class QueryCoordinator {
    * @param bytes the reply's size on the wire; 0 from the origin's own node
    */
   public void receive(int node, VisitReply reply, int bytes) {
+    results.visitTimes.replied(
+        node, reply.visit(), reply.records().length(), reply.criticalPath(), context.nowMillis());
     results.addFrame(bytes);
     receive(
         node,
@@ -479,6 +486,7 @@ public final class QueryCoordinator {
     if (previous instanceof Running(Attempt attempt)) {
       triedRoutes.ended(attempt.isSettled(), attempt.nodes.checkedAt());
       long now = context.nowMillis();
+      results.visitTimes.attemptEnded(now);
       if (now - attempt.startedAt - attempt.millisAtStake(now) >= FRUITFUL_MILLIS) {
         fruitlessAttempts = 0;
         suspects.hedging.reset();

@@ -33,6 +33,8 @@ final class ResultCollector {
 
   private static final int USUAL_PEERS = 96;
 
+  final VisitTimes visitTimes;
+
   private final MemoryAccount memory;
   private final AnswerListener listener;
   private SentRows rows;
@@ -93,7 +95,12 @@ final class ResultCollector {
   }
 
   ResultCollector(
-      MemoryAccount memory, AnswerListener listener, Doubts doubts, NamedEpochs namedEpochs) {
+      MemoryAccount memory,
+      AnswerListener listener,
+      Doubts doubts,
+      NamedEpochs namedEpochs,
+      long startedAt) {
+    this.visitTimes = new VisitTimes(startedAt);
     this.namedEpochs = namedEpochs;
     this.doubts = doubts;
     this.memory = memory;

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class Worker implements EngineHost, Jobs.Job {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Logger log = LoggerFactory.getLogger(Worker.class);
+  private static final Logger slowLog = LoggerFactory.getLogger(Worker.class.getName() + ".Slow");
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
 
@@ -310,6 +311,11 @@ final class Worker implements EngineHost, Jobs.Job {
       RANDOM.nextBytes(randomBytes.clear().array());
     }
     return randomBytes.getLong();
+  }
+
+  @Override
+  public void wasSlow(long query, String visits) {
+    slowLog.info("slow query {}: {}", HexFormat.of().toHexDigits(query), visits);
   }
 
   @Override
