@@ -221,18 +221,20 @@ final class Comparison {
         unseen.add(use);
       }
     }
-    if (unseen.isEmpty() && !sight.mayHaveMoreUses(old, now.row())) {
-      return now;
+    Open held = now.withUntoldIn(sight.stillOutOfSight(old));
+    if (unseen.isEmpty() && held.untoldIn().isEmpty() && !sight.mayHaveMoreUses(old, now.row())) {
+      return held;
     }
     FindingRow row = now.row().alsoIn(unseen);
-    boolean mayHideASureUse = !unseen.isEmpty() && row.isNotice() && isSure(old.row());
-    return now.with(
+    boolean mayHideASureUse =
+        row.isNotice() && isSure(old.row()) && unseen.stream().anyMatch(LotUses::isSure);
+    return held.with(
         mayHideASureUse ? row.withStatus(old.row().status()) : row,
         Math.min(old.seen(), now.seen()));
   }
 
   private static boolean isSure(FindingRow notice) {
-    return notice.status().equals("affected");
+    return notice.status().equals(LotUses.AFFECTED);
   }
 
   private static List<Open> seenBy(String form, List<Open> rows) {

@@ -179,12 +179,15 @@ record FindingRow(
         notes.stream().limit(MOST_NOTES).collect(joining("; "))
             + (notes.size() > MOST_NOTES ? "; and " + (notes.size() - MOST_NOTES) + " more" : ""),
         first.gap,
-        sorted.stream()
-            .filter(row -> row.isFinding() == first.isFinding())
-            .flatMap(row -> row.products.stream())
-            .distinct()
-            .sorted()
-            .toList());
+        first.eachOnce(
+            sorted.stream()
+                .filter(row -> row.isFinding() == first.isFinding())
+                .flatMap(row -> row.products.stream())));
+  }
+
+  private List<String> eachOnce(Stream<String> uses) {
+    List<String> distinct = uses.distinct().sorted().toList();
+    return isNotice() ? LotUses.surest(distinct) : distinct;
   }
 
   /** Products' own waivers give a part several rows, and so does a long list of products. */
@@ -278,8 +281,7 @@ record FindingRow(
     if (more.isEmpty() || more.equals(products)) {
       return this;
     }
-    List<String> both =
-        Stream.concat(products.stream(), more.stream()).distinct().sorted().toList();
+    List<String> both = eachOnce(Stream.concat(products.stream(), more.stream()));
     return new FindingRow(
         form, part, maker, about, status, reasons, expires, result, note, gap, both);
   }

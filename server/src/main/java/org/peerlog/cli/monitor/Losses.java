@@ -49,10 +49,10 @@ final class Losses {
   }
 
   Open opened(FindingRow row, long seen) {
-    if (row.doubts().isEmpty() && !row.isUnknown()) {
-      return new Open(row, seen, 0, List.of(), Unasked.NONE);
-    }
     Open old = open.get(row.key());
+    if (row.doubts().isEmpty() && !row.isUnknown()) {
+      return new Open(row, seen, 0, old == null ? List.of() : old.untoldIn(), Unasked.NONE);
+    }
     if (!row.isAudits()) {
       return openedInTrace(row, seen, old);
     }

@@ -8,8 +8,11 @@ import java.util.Set;
 
 /** The words by which a digest, and the state, name a product's lot that has a recalled one. */
 final class LotUses {
+  static final String AFFECTED = "affected";
   private static final String LOT = " lot ";
   private static final String HAS = " (has lot ";
+
+  private static final String POSSIBLY = ", possibly affected)";
 
   private LotUses() {}
 
@@ -21,6 +24,28 @@ final class LotUses {
         + HAS
         + partLot
         + ")";
+  }
+
+  static String withStatus(String use, String status) {
+    return status.equals(AFFECTED) ? use : possible(use);
+  }
+
+  private static String possible(String use) {
+    return use.substring(0, use.length() - 1) + POSSIBLY;
+  }
+
+  static boolean isSure(String use) {
+    return !use.endsWith(POSSIBLY);
+  }
+
+  /** Leaves out each possible use that is also a sure one. Only lot {@code *} can be both. */
+  static List<String> surest(List<String> uses) {
+    Set<String> outdone =
+        uses.stream()
+            .filter(use -> use.endsWith(HAS + "*)"))
+            .map(LotUses::possible)
+            .collect(toSet());
+    return outdone.isEmpty() ? uses : uses.stream().filter(use -> !outdone.contains(use)).toList();
   }
 
   /** There are several only if a name has the word "lot" in it, and one of them is the true one. */

@@ -29,7 +29,7 @@ record Reported(
    *
    * @param seen a run that saw all its uses. A bill that was lost later may hide some.
    * @param unknownSince the run in which the part's contents went out of sight, or 0
-   * @param formerProducts those that the part has left since then
+   * @param formerProducts those that the part has left since then; see also {@link #untoldIn}
    */
   record Open(
       FindingRow row, long seen, long unknownSince, List<String> formerProducts, Unasked unasked) {
@@ -46,6 +46,22 @@ record Reported(
       List<String> all =
           Stream.concat(formerProducts.stream(), products.stream()).distinct().toList();
       return new Open(row, seen, unknownSince, all, unasked);
+    }
+
+    /**
+     * The products in which a recall's or a screen's finding may have uses that its row lacks,
+     * since a state of format 2 has dropped those that went behind a lost bill.
+     */
+    List<String> untoldIn() {
+      return hasFormerProducts() ? List.of() : formerProducts;
+    }
+
+    Open withUntoldIn(List<String> products) {
+      return hasFormerProducts() ? this : new Open(row, seen, unknownSince, products, unasked);
+    }
+
+    private boolean hasFormerProducts() {
+      return row.isAudits() || row.isUnknown();
     }
 
     Open with(Unasked unasked) {

@@ -9,9 +9,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,9 +56,14 @@ final class SecondStateFormat {
         finding.set("unasked", none);
       }
     }
-    Map<FindingRow.Key, List<Open>> byKey = new LinkedHashMap<>();
+    List<Alert> told = new ArrayList<>();
     for (JsonNode each : alerts) {
-      Open finding = opened(MonitorJson.MAPPER.treeToValue(each, Alert.class));
+      told.add(MonitorJson.MAPPER.treeToValue(each, Alert.class));
+    }
+    NavigableMap<Long, Set<String>> losses = productsByRunOfLoss(open, told);
+    Map<FindingRow.Key, List<Open>> byKey = new LinkedHashMap<>();
+    for (Alert alert : told) {
+      Open finding = behind(losses.subMap(alert.since, false, alert.seen, true), opened(alert));
       byKey.computeIfAbsent(finding.row().key(), _ -> new ArrayList<>(1)).add(finding);
     }
     byKey
@@ -66,6 +74,37 @@ final class SecondStateFormat {
     reported.set("audits", MonitorJson.MAPPER.valueToTree(audits));
     reported.putObject("compared").put(AUDIT, state.path("made").asLong());
     reported.putObject("values");
+  }
+
+  /** The audit knows best when a bill was lost, but has no row for a part that only lots have. */
+  private static NavigableMap<Long, Set<String>> productsByRunOfLoss(
+      ArrayNode audited, List<Alert> alerts) throws JsonProcessingException {
+    NavigableMap<Long, Set<String>> losses = new TreeMap<>();
+    Set<List<String>> parts = new HashSet<>();
+    for (JsonNode each : audited) {
+      Open finding = MonitorJson.MAPPER.treeToValue(each, Open.class);
+      parts.add(finding.row().source());
+      Set<String> products = losses.computeIfAbsent(finding.unknownSince(), _ -> new HashSet<>());
+      products.addAll(finding.row().products());
+      products.addAll(finding.formerProducts());
+    }
+    for (Alert alert : alerts) {
+      if (alert.subject.status.equals(FindingRow.UNKNOWN)
+          && !parts.contains(List.of(alert.subject.part, alert.subject.maker))) {
+        losses.computeIfAbsent(alert.since, _ -> new HashSet<>()).addAll(alert.affected);
+      }
+    }
+    return losses;
+  }
+
+  /** Release 0.4.0 dropped an alert's uses behind a lost bill, and went on calling it seen. */
+  private static Open behind(NavigableMap<Long, Set<String>> losses, Open finding) {
+    return losses.isEmpty() || finding.row().isUnknown()
+        ? finding
+        : finding
+            .with(finding.row(), losses.firstKey() - 1)
+            .withUntoldIn(
+                losses.values().stream().flatMap(Set::stream).distinct().sorted().toList());
   }
 
   /** Release 0.3.0 kept the words that say which of several lists of products a row has. */
@@ -105,12 +144,17 @@ final class SecondStateFormat {
             "finding",
             subject.about,
             "",
-            alert.affected);
+            form.equals(RECALLS)
+                ? alert.affected.stream()
+                    .map(use -> LotUses.withStatus(use, subject.status))
+                    .toList()
+                : alert.affected);
     return new Open(row, alert.seen, row.isUnknown() ? alert.since : 0, List.of(), Unasked.NONE);
   }
 
   private static Open merged(List<Open> same) {
     return same.getFirst()
+        .alsoFormerlyIn(same.stream().flatMap(each -> each.formerProducts().stream()).toList())
         .with(
             FindingRow.merged(same.stream().map(Open::row).toList()),
             same.stream().mapToLong(Open::seen).min().orElseThrow());

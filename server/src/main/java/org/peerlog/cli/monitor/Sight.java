@@ -83,7 +83,22 @@ final class Sight {
 
   /** A part that may hide that use of the finding. */
   Optional<FindingRow> hiding(Open finding, String use) throws IOException {
-    for (String product : finding.row().productsOf(use)) {
+    return hidingIn(finding, finding.row().productsOf(use));
+  }
+
+  /** Those of {@link Open#untoldIn} that may still hide it. */
+  List<String> stillOutOfSight(Open finding) throws IOException {
+    List<String> products = new ArrayList<>(0);
+    for (String product : finding.untoldIn()) {
+      if (hidingIn(finding, List.of(product)).isPresent()) {
+        products.add(product);
+      }
+    }
+    return products;
+  }
+
+  private Optional<FindingRow> hidingIn(Open finding, List<String> products) throws IOException {
+    for (String product : products) {
       Optional<FindingRow> lost = lostBills.hiding(finding, product);
       if (lost.isEmpty() && lostBills.hasAnySince(finding)) {
         // The product may have gone into another, and so be in no row's list.
@@ -107,7 +122,10 @@ final class Sight {
         return isMended(finding.row(), use) ? Optional.empty() : lost;
       }
     }
-    return Optional.empty();
+    Optional<FindingRow> lost = hidingIn(finding, finding.untoldIn());
+    return lost.isPresent() && isMended(finding.row(), finding.untoldIn().getFirst())
+        ? Optional.empty()
+        : lost;
   }
 
   /** A notice is about some lots, and a non-member's part has another word from each buyer. */

@@ -33,7 +33,8 @@ final class TraceRows {
           String use =
               LotUses.of(product, cell.apply("Lot"), cell.apply("Customer"), cell.apply("PartLot"));
           String note = shared.apply(notice + " (" + cell.apply("Kind") + ")");
-          return row(RECALLS, cell, notice, note, List.of(use));
+          return row(
+              RECALLS, cell, notice, note, List.of(LotUses.withStatus(use, cell.apply("Status"))));
         });
   }
 

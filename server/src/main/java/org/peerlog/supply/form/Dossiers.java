@@ -9,6 +9,7 @@ import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.value.ByteWriter;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.rules.AddedSources;
 
 /**
  * Takes the rows of an {@link EvidenceQuery} apart as they arrive, and keeps what they say by the
@@ -24,15 +25,15 @@ final class Dossiers extends PartRows {
   static final int SUMMARY = 0;
   private static final int LOOSE_EVIDENCE = 1;
   static final int LOOSE_LINE = 2;
+  private static final int HAS_BILL = 3;
   private static final int NO_BILL = 4;
   private static final int LINE_APART = -1;
 
   /** In place of a pack: the origin asks for these rows itself. */
   static final Row WITHHELD = Row.of(Value.of(-1));
 
-  // In place of a source and its maker; see rules.AddedSources.
-  private static final Row NOT_FOLLOWED = Row.of(Value.of(0), Value.of(0));
-  private static final Row LINES_WITHHELD = Row.of(Value.of(0), Value.of(1));
+  private static final Row NOT_FOLLOWED = Row.of(AddedSources.Kind.NOT_FOLLOWED.mark());
+  private static final Row LINES_WITHHELD = Row.of(AddedSources.Kind.LINES_WITHHELD.mark());
 
   /** After a source that came from {@code source} itself. */
   private static final Row ALL_SOURCES = Row.of(Value.of("all"));
@@ -113,6 +114,7 @@ final class Dossiers extends PartRows {
         evidence.tally().countRow(part);
       }
       case LOOSE_LINE -> addLooseLine(part, dossier.columns(1, Bills.COLUMNS));
+      case HAS_BILL -> addKindOfSources(part, dossier);
       case NO_BILL -> withoutBill.set(part);
       case LINE_APART -> {
         linesApart.add(part, dossier.columns(1, Bills.COLUMNS));
@@ -219,15 +221,20 @@ final class Dossiers extends PartRows {
     }
   }
 
-  private void addSource(int holder, Row row) {
-    if (row.hasAt(3, NOT_FOLLOWED) || row.hasAt(5, ALL_SOURCES)) {
+  private void addKindOfSources(int holder, Row dossier) {
+    if (dossier.hasAt(1, NOT_FOLLOWED) || dossier.hasAt(1, LINES_WITHHELD)) {
       holders.markNotFollowing(holder);
     }
-    if (row.hasAt(3, LINES_WITHHELD)) {
+    if (dossier.hasAt(1, LINES_WITHHELD)) {
       holders.markWithholdingLines(holder);
-    } else if (!row.hasAt(3, NOT_FOLLOWED)) {
-      holders.add(holder, parts.number(row.columns(3, 2)));
     }
+  }
+
+  private void addSource(int holder, Row row) {
+    if (row.hasAt(5, ALL_SOURCES)) {
+      holders.markNotFollowing(holder);
+    }
+    holders.add(holder, parts.number(row.columns(3, 2)));
   }
 
   private int partIn(Row row) {

@@ -22,40 +22,69 @@ import org.peerlog.datalog.value.Value;
  * one for a link and one for all below it, it takes only the first. The origin climbs the rest, so
  * the rows do not grow with all that is below each link.
  *
- * <p>Invariant: the origin can tell just which sources a part has. So two rows with numbers in
- * place of a source and its maker mark rules of other kinds. {@code 0, 0} says that the rows are
- * all that those rules give, and what is inside them is no source for that. {@code 0, 1} says that
- * the part's lines are none either. Every other row is a row of {@code source}.
+ * <p>Invariant: every row is a row of {@code source}. What the origin must know of rules of other
+ * kinds is in their {@link Kind}, which the sparse dossier has.
  */
-final class AddedSources {
+public final class AddedSources {
   private static final Span NOWHERE = new Span(0, 0);
+
+  /** How a part's sources follow from the rows and its lines. */
+  public enum Kind {
+    /** They are those, and all that is inside them. */
+    FOLLOWED(""),
+    /** The rows are all that the peer's own rules give: what is inside them is no source. */
+    NOT_FOLLOWED("not followed"),
+    /** The rows are all its sources, and its lines are none. */
+    LINES_WITHHELD("lines withheld");
+
+    private final String mark;
+
+    Kind(String mark) {
+      this.mark = mark;
+    }
+
+    public Value mark() {
+      return Value.of(mark);
+    }
+  }
 
   private AddedSources() {}
 
-  /** With no marks, for a form that goes on into all that these give. */
+  /** For a form that goes on into all that these give. */
   static List<Rule> rules(Relation source, String name) {
     return renamed(linksOf(source), name).toList();
+  }
+
+  static List<Rule> rules(Relation source, String name, Kind kind) {
+    List<Term> columns = List.of(variable("A"), variable("P"), variable("M"));
+    return switch (kind) {
+      case FOLLOWED -> rules(source, name);
+      case NOT_FOLLOWED -> renamed(ownRulesOf(source), name).toList();
+      case LINES_WITHHELD ->
+          List.of(
+              new Rule(
+                  new Atom(name, null, columns, NOWHERE),
+                  List.of(new Atom(source.name(), null, columns, NOWHERE))));
+    };
   }
 
   /**
    * @param mayShowLinks false if the rows may not tell which sources are direct
    */
-  static List<Rule> markedRules(Relation source, String name, boolean mayShowLinks) {
-    List<Rule> own = source.rules().stream().filter(rule -> !DatedRules.isStandard(rule)).toList();
+  static Kind kindOf(Relation source, boolean mayShowLinks) {
+    List<Rule> own = ownRulesOf(source);
     if (!DatedRules.hasStandardRules(source) || (!own.isEmpty() && !mayShowLinks)) {
-      List<Term> columns = List.of(variable("A"), variable("P"), variable("M"));
-      var all =
-          new Rule(
-              new Atom(name, null, columns, NOWHERE),
-              List.of(new Atom(source.name(), null, columns, NOWHERE)));
-      return List.of(all, mark(name, 0), mark(name, 1));
+      return Kind.LINES_WITHHELD;
     }
     Set<Rule> followed =
         own.stream().flatMap(rule -> Stream.ofNullable(linkFollowedBy(rule))).collect(toSet());
-    List<Rule> links = linksOf(source);
-    return links.stream().map(Rewrite::shapeOf).allMatch(followed::contains)
-        ? renamed(links, name).toList()
-        : Stream.concat(renamed(own, name), Stream.of(mark(name, 0))).toList();
+    return linksOf(source).stream().map(Rewrite::shapeOf).allMatch(followed::contains)
+        ? Kind.FOLLOWED
+        : Kind.NOT_FOLLOWED;
+  }
+
+  private static List<Rule> ownRulesOf(Relation source) {
+    return source.rules().stream().filter(rule -> !DatedRules.isStandard(rule)).toList();
   }
 
   /** Its own rules, but for those that pass on the sources of what another rule gives. */
@@ -73,12 +102,6 @@ final class AddedSources {
                 new Rule(
                     new Atom(name, null, rule.head().arguments(), rule.head().span()),
                     rule.body()));
-  }
-
-  private static Rule mark(String name, int number) {
-    List<Term> row =
-        List.of(variable("A"), new Term.Constant(Value.of(0)), new Term.Constant(Value.of(number)));
-    return new Rule(new Atom(name, null, row, NOWHERE), List.of());
   }
 
   private static Term variable(String name) {

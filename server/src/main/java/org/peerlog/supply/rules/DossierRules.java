@@ -19,8 +19,10 @@ import org.peerlog.datalog.language.ast.Literal.Aggregate;
 import org.peerlog.datalog.language.ast.Modes;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.datalog.language.error.Span;
 import org.peerlog.datalog.value.Pack;
+import org.peerlog.datalog.value.Value;
 
 /**
  * Derives the relations that give a form all that it needs of a part in one tuple, its
@@ -30,7 +32,7 @@ import org.peerlog.datalog.value.Pack;
  * 0  the {@link Pack}s of its evidence, of its lines, and for an outlook of its maker's standards
  * 1  a row of evidence, if those did not fit in a pack, which is then their number
  * 2  a line, likewise
- * 3  nothing: the part has a bill, for which the origin must ask by itself
+ * 3  the {@link AddedSources.Kind}: the part has a bill, for which the origin must ask by itself
  * 4  nothing: it has none
  * </pre>
  *
@@ -234,14 +236,31 @@ final class DossierRules {
     }
     if (derived.name().equals(ADDED_SOURCE)
         && standard("source", program) instanceof Relation source) {
-      return AddedSources.markedRules(source, ADDED_SOURCE, isOpen(INSIDE, program));
+      return AddedSources.rules(source, ADDED_SOURCE, kindOfSources(program));
     }
     boolean mayReadLines =
         derived.name().equals(RECALL) ? givesLinesApart(program) : isOpen(DOSSIER, program);
     return derived.rules().stream()
         .filter(rule -> mayReadLines || !isOfLinesApart(rule))
+        .map(rule -> derived.name().equals(SPARSE) ? withKindOfSources(rule, program) : rule)
         .map(DossierRules::packing)
         .toList();
+  }
+
+  private static AddedSources.Kind kindOfSources(Program program) {
+    return standard("source", program) instanceof Relation source
+        ? AddedSources.kindOf(source, isOpen(INSIDE, program))
+        : AddedSources.Kind.FOLLOWED;
+  }
+
+  /** It goes in a column that release 0.4.0 leaves blank, and does not read. */
+  private static Rule withKindOfSources(Rule rule, Program program) {
+    Literal.Atom head = rule.head();
+    List<Term> row = new ArrayList<>(head.arguments());
+    if (row.get(1) instanceof Term.Constant kind && kind.value().equals(Value.of(3))) {
+      row.set(2, new Term.Constant(kindOfSources(program).mark()));
+    }
+    return new Rule(new Literal.Atom(head.relation(), null, row, head.span()), rule.body());
   }
 
   /** Whether a part's lines are open, and its evidence may have to wait for another peer. */

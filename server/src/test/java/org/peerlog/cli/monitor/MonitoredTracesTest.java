@@ -63,6 +63,25 @@ class MonitoredTracesTest {
   }
 
   @Test
+  void eachLotsStatusIsToldThoughAnotherWasAffectedAlready() throws IOException {
+    acmeHas(
+        DOOR
+            + "lot_input(door, \"S1\", pin, pins, \"P1\"). shipment(door, \"S2\", sea,"
+            + " 2020-01-01).");
+    has("pins", PIN + "lot_input(pin, \"P1\", ore, mill, h7).");
+    monitor().expect(0);
+    millHas(NOTICE + NOTICE.replace("h7", "\"*\"") + LEAD);
+    assertThat(monitor().expect(0).out()).contains(": 1 changed\n").doesNotContain("gone from");
+    assertThat(digest(2).at("/changes/0/added_products").valueStream().map(JsonNode::asText))
+        .containsExactly("door lot S2 for sea (has lot *)");
+    assertThat(digest(2).at("/changes/0/affected").asInt()).isEqualTo(2);
+    millHas(NOTICE + LEAD);
+    assertThat(monitor().expect(0).out())
+        .contains("newly in door lot S2 for sea (has lot *, possibly affected)")
+        .doesNotContain("gone from");
+  }
+
+  @Test
   void aNewValueIsToldOnceAndItsRecordsShowIt() throws IOException {
     assertThat(monitor().expect(0).out()).contains(": 2 new\n", "SVHC is lead for 1 part\n");
     millHas(NOTICE + LEAD.replace("lead", "\"Pb\""));
@@ -164,6 +183,49 @@ class MonitoredTracesTest {
     assertThat(monitor().expect(0).out()).contains("digest 8 for acme: no change\n", "2 findings");
     millHas("");
     assertThat(monitor().expect(0).out()).contains(": 2 resolved\n", "In all: 0 findings");
+  }
+
+  /** Release 0.4.0 has dropped the door from the first two. The third came after the loss. */
+  @Test
+  void anAlertOfTheSecondFormatStaysOpenBehindABillThatWasLostWhileItWasOpen() throws IOException {
+    String hatch = DOOR + "part(hatch). bom(hatch, ore, mill, 1).";
+    acmeHas(hatch);
+    has("pins", "part(pin).");
+    millHas(NOTICE + NOTICE.replace("n1", "n2") + LEAD);
+    Files.writeString(
+        folder.resolve("state.json"),
+        """
+        {"format":2,"peer":"acme","made":7,"sent":7,
+         "reported":{"open":[{"row":{"part":"pin","maker":"pins","supplier":"","status":"valid",
+          "reasons":["unknown_contents"],"expires":"","result":"finding","note":"","products":["door"]},
+          "seen":7,"unknown_since":5,"former_products":[]}],"expiring":[],"out_of_reach":[],"versions":{}},
+         "alerts":[
+         {"subject":{"form":"recalls","part":"ore","maker":"mill","status":"possibly affected",
+          "about":"notice n1 of mill (dross)"},"affected":["hatch lot * (has lot *)"],"since":1,"seen":7},
+         {"subject":{"form":"screen SVHC","part":"ore","maker":"mill","status":"restricted",
+          "about":"its SVHC is lead, on the list reach"},"affected":["hatch"],"since":1,"seen":7},
+         {"subject":{"form":"recalls","part":"ore","maker":"mill","status":"possibly affected",
+          "about":"notice n2 of mill (dross)"},"affected":["hatch lot * (has lot *)"],"since":6,"seen":7}]}
+        """);
+    monitor().expect(0);
+    acmeHas(DOOR);
+    monitor().expect(0);
+    assertThat(notesOfResolved(9)).containsExactly("notice n2 of mill (dross)");
+    assertThat(digest(9).path("out_of_sight").findValuesAsText("behind_part"))
+        .containsExactly("pin", "pin");
+    has("pins", "part(pin). raw(pin).");
+    monitor().expect(0);
+    assertThat(notesOfResolved(10))
+        .contains("notice n1 of mill (dross)", "its SVHC is lead, on the list reach");
+  }
+
+  private List<String> notesOfResolved(int digest) throws IOException {
+    return digest(digest)
+        .path("changes")
+        .valueStream()
+        .filter(change -> change.path("kind").asText().equals("resolved"))
+        .map(change -> change.path("note").asText())
+        .toList();
   }
 
   private Result monitor() {

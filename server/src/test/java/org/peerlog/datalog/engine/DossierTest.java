@@ -161,7 +161,7 @@ class DossierTest {
     String names = follows + " source(A, P, M) :- coat(A, P, M).";
     String narrow = names.replace("source, component,", "source,");
     String plater = assembly("plating", "zinc", "c");
-    String ask = "?- form__added_source@b(gearbox, P, _), P != 0."; // That marks the kind of rule.
+    String ask = "?- form__added_source@b(gearbox, P, _).";
     assertThat(new Peers("", follows, plater).asAuditor(ask).rows()).containsOnly("zinc");
     assertThat(new Peers("", names, plater).asAuditor(ask).rows()).containsOnly("plating");
     assertThat(new Peers("", narrow, plater).asAuditor(ask).rows()).containsOnly("plating", "zinc");
