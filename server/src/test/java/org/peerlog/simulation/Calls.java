@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.RecordEntries;
@@ -99,15 +99,15 @@ final class Calls {
   /**
    * The peers that the origin has called in that attempt, or must know another to have called.
    *
-   * @param isInVerdict whether a peer has a version there. A report may wait for its turn.
+   * @param isInVerdict whether it counts that work. A report may wait for its turn.
    */
-  Set<Integer> knownToOrigin(Audit audit, long attempt, IntPredicate isInVerdict) {
+  Set<Integer> knownToOrigin(Audit audit, long attempt, Predicate<Message.PeerWork> isInVerdict) {
     Set<Integer> peers = new HashSet<>();
     for (Sent each : of(audit)) {
       boolean isKnown =
           each.from == audit.node.id
               || (reported.get(each.id) instanceof List<Message.PeerWork> makers
-                  && makers.stream().allMatch(work -> isInVerdict.test(work.peer())));
+                  && makers.stream().allMatch(isInVerdict));
       if (each.attempt == attempt && isKnown) {
         peers.addAll(each.callees);
       }

@@ -1,6 +1,7 @@
 package org.peerlog.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ import org.peerlog.simulation.oracle.Dependencies;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
 import org.peerlog.simulation.oracle.PeerState;
 import org.peerlog.simulation.workload.LongChains;
+import org.peerlog.simulation.workload.NeededCalls;
+import org.peerlog.simulation.workload.OwnRules;
 import org.peerlog.simulation.workload.SupplyChains;
 import org.peerlog.simulation.workload.Workload;
 
@@ -82,6 +85,9 @@ record Judge(
         && consortium.workload instanceof SupplyChains chains) {
       checkThatOnlyPeersItCallsAreNamed(audit, verdict, chains.mayCall(audit.text, facts));
     }
+    if (liar == null && consortium.workload instanceof OwnRules rules) {
+      checkNeededCalls(audit, verdict, rules);
+    }
     audit.proofs.stream()
         .limit(PROOFS_JUDGED)
         .forEach(proof -> ProofJudge.judge(audit, states, proof));
@@ -128,9 +134,11 @@ record Judge(
         wiretap.calls.knownToOrigin(
             audit,
             wiretap.idOf(audit.id, audit.node.id, verdict.stats().attempts() - 1),
-            id ->
-                consortium.directory.peer(id) instanceof Peer peer
-                    && verdict.versions().containsKey(Consortium.name(peer)));
+            work ->
+                consortium.directory.peer(work.peer()) instanceof Peer peer
+                    && verdict.versions().containsKey(Consortium.name(peer))
+                    && requireNonNull(verdict.work().get(Consortium.name(peer))).tuplesShipped()
+                        >= work.tuplesShipped());
     // A node that was paused has yet to find out what has happened meanwhile.
     boolean hasHadTime =
         scheduler.now() - Math.max(audit.askedAt, audit.node.resumedAt()) > TIME_TO_NOTICE;
@@ -187,18 +195,53 @@ record Judge(
                     callable.contains(name), "it names a peer that it never calls", name));
   }
 
-  /** Of the verdict's version, or else of every version that the query may have read. */
+  /** A verdict names only peers that are called, and says `denied` only if a true caller is. */
+  private void checkNeededCalls(Audit audit, Verdict verdict, OwnRules rules) {
+    Function<String, List<PeerState>> states =
+        name ->
+            readableVersions(audit, verdict, name)
+                .mapToObj(it -> history(name).at(it, audit.acknowledged.getOrDefault(name, 0L)))
+                .toList();
+    Set<NeededCalls.Call> calls = NeededCalls.of(rules, audit.text, states);
+    checkThatOnlyPeersItCallsAreNamed(
+        audit, verdict, calls.stream().map(NeededCalls.Call::callee).collect(toSet()));
+    for (Missing missing : verdict.missing()) {
+      audit.require(
+          missing.reason() != Missing.Reason.DENIED
+              || calls.stream()
+                  .filter(call -> call.callee().equals(missing.peer()))
+                  .anyMatch(call -> mayBeRefused(audit, call, states.apply(call.callee()))),
+          "a peer that admits every needed call is said to deny one",
+          missing);
+    }
+  }
+
+  private static boolean mayBeRefused(Audit audit, NeededCalls.Call call, List<PeerState> callee) {
+    Text origin = audit.question.origin().name();
+    Text caller = call.caller().equals(NeededCalls.QUERY) ? origin : Value.of(call.caller());
+    return !call.caller().equals(call.callee())
+        && callee.stream().anyMatch(state -> state.mayRefuse(call.relation(), origin, caller));
+  }
+
+  private History history(String name) {
+    return consortium.history(requireNonNull(consortium.directory.peer(Value.of(name))));
+  }
+
   private List<Workload.Fact> readableFacts(Audit audit, Verdict verdict, String name) {
-    History history = consortium.history(requireNonNull(consortium.directory.peer(Value.of(name))));
+    return readableVersions(audit, verdict, name)
+        .mapToObj(history(name)::facts)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** The verdict's version, or else every version that the query may have read. */
+  private LongStream readableVersions(Audit audit, Verdict verdict, String name) {
     if (verdict.versions().get(name) instanceof Long version) {
-      return history.facts(version);
+      return LongStream.of(version);
     }
     long first =
         audit.question.asOf().getOrDefault(name, audit.acknowledged.getOrDefault(name, 0L));
-    return LongStream.rangeClosed(first, history.latest())
-        .mapToObj(history::facts)
-        .flatMap(List::stream)
-        .toList();
+    return LongStream.rangeClosed(first, history(name).latest());
   }
 
   /** Whether an entry is about the liar's own peer, or names its node, or need not. */

@@ -3,26 +3,38 @@ package org.peerlog.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.Codec;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.LongChains;
+import org.peerlog.simulation.workload.OwnRules;
 
 /**
  * Searches the bytes that each node can read for the keys of {@link LongChains}, when no answer
  * holds one. A key may then reach only the nodes of its maker, and of a peer whose own facts name
- * it. It knows next to nothing of the protocol, so it also covers messages that are added later.
+ * it. The secrets of {@link OwnRules} are watched likewise. It knows next to nothing of the
+ * protocol, so it also covers messages that are added later.
  */
 final class KeyWatch {
   private final Consortium consortium;
-  private final LongChains chains;
+  private final Pattern keys;
+  private final BiPredicate<Peer, String> maySee;
   private long sightings;
 
   KeyWatch(Consortium consortium, LongChains chains) {
     this.consortium = consortium;
-    this.chains = chains;
+    keys = LongChains.KEY;
+    maySee = (peer, key) -> chains.maker(key).equals(Consortium.name(peer)) || names(peer, key);
+  }
+
+  KeyWatch(Consortium consortium, OwnRules rules) {
+    this.consortium = consortium;
+    keys = OwnRules.SECRET;
+    maySee = (peer, secret) -> rules.maySee(Consortium.name(peer), secret);
   }
 
   long sightings() {
@@ -34,8 +46,8 @@ final class KeyWatch {
    * takes it on.
    */
   void onFrame(int node, byte[] frame) {
-    String readable = new String(frame, ISO_8859_1);
     Message message = Codec.decode(frame);
+    String readable = new String(new Codec().encode(message), ISO_8859_1); // Not compressed.
     if (message instanceof Message.Report report) {
       for (Message.SealedBatch each : report.sealedBatches()) {
         readable = readable.replace(new String(each.sealed(), ISO_8859_1), "");
@@ -45,22 +57,21 @@ final class KeyWatch {
   }
 
   private void search(int node, String readable) {
-    for (var found : LongChains.KEY.matcher(readable).results().toList()) {
+    for (var found : keys.matcher(readable).results().toList()) {
       String key = found.group();
       sightings++;
       if (consortium.directory.peers().stream()
-          .noneMatch(peer -> peer.livesOn(node) && knows(peer, key))) {
+          .noneMatch(peer -> peer.livesOn(node) && maySee.test(peer, key))) {
         throw new AssertionError("n" + node + " was shown " + key + ", which is not for its peers");
       }
     }
   }
 
-  private boolean knows(Peer peer, String key) {
+  private boolean names(Peer peer, String key) {
     History history = consortium.history(peer);
-    return chains.maker(key).equals(Consortium.name(peer))
-        || LongStream.rangeClosed(1, history.latest())
-            .mapToObj(history::facts)
-            .flatMap(List::stream)
-            .anyMatch(fact -> fact.row().contains(Value.of(key)));
+    return LongStream.rangeClosed(1, history.latest())
+        .mapToObj(history::facts)
+        .flatMap(List::stream)
+        .anyMatch(fact -> fact.row().contains(Value.of(key)));
   }
 }

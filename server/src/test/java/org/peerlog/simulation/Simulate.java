@@ -62,6 +62,9 @@ final class Simulate implements Callable<Integer> {
       description = "Have origins keep tables; goes with --liar and --outages.")
   boolean kept;
 
+  @Option(names = "--own-rules", description = "Give members rules of their own, amid all else.")
+  boolean ownRules;
+
   @Option(names = "--consults", description = "Have one node forge a walk's calls to certifiers.")
   boolean consults;
 
@@ -131,6 +134,9 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
+    if (ownRules) {
+      return Simulation.runWithOwnRules(seed, trace);
+    }
     if (threeCopies) {
       return Simulation.runWithThreeCopies(seed, lostDisks, trace);
     }
@@ -184,6 +190,7 @@ final class Simulate implements Callable<Integer> {
         failure,
         (paths ? " --paths" : "")
             + (probes ? " --probes" : "")
+            + (ownRules ? " --own-rules" : "")
             + (kept ? " --kept" : "")
             + (walks ? " --walks" : "")
             + (threeCopies ? " --three-copies --lost-disks=" + lostDisks : "")

@@ -54,6 +54,8 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   /** The nodes that it takes to be of a release without visits. That may change at any time. */
   IntPredicate isOlder = _ -> false;
 
+  int olderWireVersion = Visit.FIRST_WIRE_VERSION - 1;
+
   /** Null if it keeps no tables. */
   @Nullable KeptDisk kept;
 
@@ -381,7 +383,7 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   @Override
   public int wireVersion(int node) {
-    return isOlder.test(node) ? Visit.FIRST_WIRE_VERSION - 1 : Links.super.wireVersion(node);
+    return isOlder.test(node) ? olderWireVersion : Links.super.wireVersion(node);
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.value.Dates;
@@ -27,6 +28,7 @@ import org.peerlog.simulation.Consortium.Placement;
 import org.peerlog.simulation.ThreeCopies.LostDisks;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.LongChains;
+import org.peerlog.simulation.workload.OwnRules;
 import org.peerlog.simulation.workload.WithModes;
 import org.peerlog.simulation.workload.Workload;
 
@@ -99,6 +101,9 @@ final class Simulation {
         learnsPaths ? drawn.withPaths(extras.split(), consortium.workload.peers()) : drawn;
     if (learning == Learning.BY_PROBES && consortium.workload instanceof LongChains chains) {
       tuning = tuning.withProbes(chains.probeStarts());
+    }
+    if (learning == Learning.BY_PROBES && consortium.workload instanceof OwnRules rules) {
+      tuning = tuning.withProbes(rules.probeStarts());
     }
     for (int id = 0; id < consortium.directory.nodes().size(); id++) {
       network.nodes.add(
@@ -268,6 +273,47 @@ final class Simulation {
     Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
     Coverage coverage = run.run().plus(nights);
     return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /**
+   * Members have {@link OwnRules}. Each of kept tables, paths, probes, outages, a liar, distance,
+   * twins and nodes of the last release is in some seeds, whatever else those have.
+   */
+  static Coverage runWithOwnRules(long seed, boolean tracing) {
+    var choice = new Dice(seed + (1L << 44));
+    Learning learning =
+        choice.chance(0.6) ? Learning.NONE : choice.pick(List.of(Learning.values()));
+    Placement placement = choice.chance(0.2) ? Placement.TWINS : Placement.TWO_COPIES;
+    var run =
+        new Simulation(seed, OwnRules::new, /* proving= */ false, learning, placement, tracing);
+    run.network.keyWatch = new KeyWatch(run.consortium, (OwnRules) run.consortium.workload);
+    run.network.latency += choice.chance(0.25) ? SECOND / 150 : 0;
+    boolean keepsTables = choice.chance(0.4);
+    boolean isBusy = choice.chance(0.25);
+    long older = choice.chance(0.25) ? choice.bits() & choice.bits() : 0;
+    for (SimulatedNode node : run.network.nodes) {
+      node.kept = keepsTables ? new KeptDisk(run.scheduler, choice.split()) : null;
+      node.busyPercent = () -> isBusy && choice.chance(0.7) ? 100 : 0;
+      if (older != 0) {
+        node.isOlder = other -> ((older >> node.id | older >> other) & 1) != 0;
+        node.olderWireVersion = Visit.FIRST_WIRE_VERSION;
+      }
+    }
+    if (learning != Learning.NONE) {
+      run.learnPaths();
+      run.audits.clear();
+    }
+    Coverage nights = keepsTables ? run.keepTables() : Coverage.NONE;
+    if (learning != Learning.NONE) {
+      run.pathFaults.begin();
+    }
+    run.hasOutages = choice.chance(0.25);
+    if (!choice.chance(0.2)) {
+      return run.run().plus(nights);
+    }
+    run.network.keyWatch = null; // The liar reads every frame, and passes on what it likes.
+    Liar liar = run.addLiar(seed, choice.chance(0.5) ? Liar.Lie.ABOUT_CONSULTS : Liar.Lie.IN_WALKS);
+    return run.run().plus(nights).plus(Coverage.ofLies(run.audits, liar));
   }
 
   /** Pulled walks, in which one node forges makers' calls to their certifiers, and the replies. */
@@ -534,7 +580,9 @@ final class Simulation {
     try {
       return Query.parse(text, history.at(version).program(), isOwner);
     } catch (InvalidException e) {
-      if ((consortium.workload instanceof WithModes || consortium.workload instanceof LongChains)
+      if ((consortium.workload instanceof WithModes
+              || consortium.workload instanceof LongChains
+              || consortium.workload instanceof OwnRules)
           && e.diagnostic().code().equals("fits_no_mode")) {
         return null;
       }

@@ -214,6 +214,22 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("long")
+  void everyPromiseHoldsUnderMembersOwnRules() {
+    Coverage coverage =
+        LongStream.range(0, 400)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithOwnRules(seed, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("complete with rows")).isGreaterThan(500);
+    assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(100);
+    assertThat(coverage.counts().get("incomplete: denied")).isGreaterThan(30);
+    assertThat(coverage.counts().get("nights: queries with confirmed records")).isGreaterThan(200);
+    assertThat(coverage.counts().get("paths: keys seen in frames")).isGreaterThan(1000);
+  }
+
+  @Test
   void noOtherNodeCanSpeakForAMakerOrItsCertifier() {
     Coverage coverage =
         LongStream.range(0, 120)

@@ -80,6 +80,11 @@
  *       has no end.
  * </ul>
  *
+ * <p>With {@code --own-rules}, members list parts that they do not call, call parts that they do
+ * not list, and ask certifiers. {@code NeededCalls} finds by a plain search whom a verdict may
+ * name, and who may deny. {@code KeyWatch} follows the unlisted parts, and what certifiers are
+ * asked and say.
+ *
  * <p>With {@code --three-copies}, most peers have a second replica, and a write often skips one.
  *
  * <p>Storage, replication, the transport and worker threads are simple models here, or absent. The

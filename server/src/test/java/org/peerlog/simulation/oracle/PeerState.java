@@ -30,6 +30,11 @@ public record PeerState(
     return mayPass(name, export -> export.admits(Export.SELF, origin, caller));
   }
 
+  public boolean mayRefuse(String name, Text origin, Text caller) {
+    return !mayAdmit(name, origin, caller)
+        || !exports(name).allMatch(export -> export.admits(Export.SELF, origin, caller));
+  }
+
   public boolean mayBePublic(String name) {
     return mayPass(name, Export.Public.class::isInstance);
   }
