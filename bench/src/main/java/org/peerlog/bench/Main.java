@@ -3,6 +3,7 @@ package org.peerlog.bench;
 import java.io.IOException;
 import org.peerlog.bench.command.Burst;
 import org.peerlog.bench.command.Compare;
+import org.peerlog.bench.command.Cpu;
 import org.peerlog.bench.command.Guards;
 import org.peerlog.bench.command.Merge;
 import org.peerlog.bench.command.Night;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       Run.class,
       Peak.class,
+      Cpu.class,
       Sizes.class,
       Burst.class,
       Night.class,

@@ -56,6 +56,22 @@ public final class AddedRules {
       approved(P, Until) :- approval(P, Until).
       """;
 
+  private static final String CONSUMABLES =
+      """
+
+      % What is used up in making an assembly is a source, and has nothing inside it.
+      .decl consumable(assembly: text, part: text, supplier: text).
+      source(A, P, M) :- consumable(A, P, M).
+      """;
+
+  private static final String PACKS =
+      """
+
+      % A pack is no part, but what it holds is a source.
+      .decl pack(assembly: text, part: text, supplier: text).
+      source(A, P, M) :- pack(A, C, S), source@S(C, P, M).
+      """;
+
   private AddedRules() {}
 
   /** Empty for a member that runs the standard rules as they are. */
@@ -74,6 +90,8 @@ public final class AddedRules {
                 ? ""
                 : CERTIFIER.replace("CERTIFIER", practice.certifier()))
         .append(practice.certifies() ? CERTIFIES : "")
+        .append(world.sourcing(peer).seals() ? CONSUMABLES : "")
+        .append(world.sourcing(peer).hidesOwnParts() ? PACKS : "")
         .toString();
   }
 

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.keelworks.graph.SupplyGraph;
 
@@ -73,6 +74,13 @@ public final class Facts {
       case CERTIFICATE -> graph.parts(peer, programme, this::certificate);
       case RAW -> graph.parts(peer, programme, this::raw);
       case WAIVER, CONCESSION -> graph.parts(peer, programme, this::waiver);
+      case SEALED ->
+          graph.parts(peer, programme, marked(part -> world.ownSources().isSealed(peer, part)));
+      case KIT ->
+          graph.parts(peer, programme, marked(part -> world.ownSources().isKit(peer, part)));
+      case CONSUMABLE ->
+          graph.parts(peer, programme, part -> link(part, world.ownSources().consumable(part)));
+      case PACK -> graph.parts(peer, programme, part -> link(part, world.ownSources().pack(part)));
       case APPROVAL -> {
         for (int client = 0; client < world.scale().peers(); client++) {
           if (client != peer && world.certifier(client) == peer) {
@@ -112,6 +120,25 @@ public final class Facts {
         }
       }
     };
+  }
+
+  private LongConsumer marked(LongPredicate isMarked) {
+    var listed = new LongOpenHashSet();
+    return assembly -> {
+      graph.components(assembly, components);
+      graph.addSubstitutes(peer, components);
+      for (int i = 0; i < components.size(); i++) {
+        if (isMarked.test(components.getLong(i)) && listed.add(components.getLong(i))) {
+          part(components.getLong(i)).end();
+        }
+      }
+    };
+  }
+
+  private void link(long assembly, long part) {
+    if (part != Parts.NONE) {
+      part(assembly).part(part).peer(Parts.maker(part)).end();
+    }
   }
 
   private void raw(long part) {

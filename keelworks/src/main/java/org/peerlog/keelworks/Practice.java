@@ -26,10 +26,21 @@ public record Practice(
 
   /** The member's whole program in the main job, written as its engineers would write it. */
   public String rules() {
-    return sources() + "\n" + statuses() + "\n" + whereUsed() + certification() + BOOKKEEPING;
+    return rules(Sourcing.USUAL);
   }
 
-  private String sources() {
+  public String rules(Sourcing sourcing) {
+    return sourcing.declarations()
+        + sources(sourcing)
+        + "\n"
+        + statuses()
+        + "\n"
+        + whereUsed()
+        + certification()
+        + BOOKKEEPING;
+  }
+
+  private String sources(Sourcing sourcing) {
     String bill = substitutes ? "input" : "bom";
     var text =
         new StringBuilder(
@@ -55,9 +66,10 @@ public record Practice(
     text.append(
         """
         component(P, C, S) :- BILL(P, C, S).
-        source(P, C, S) :- BILL(P, C, S).
-        source(P, X, M) :- BILL(P, C, S), source@S(C, X, M).
+        source(P, C, S) :- BILL(P, C, S)%s.
+        source(P, X, M) :- BILL(P, C, S)%s, source@S(C, X, M).
         """
+            .formatted(sourcing.ifListed(), sourcing.ifCalled())
             .replace("BILL", bill));
     if (routing) {
       text.append(
@@ -67,9 +79,9 @@ public record Practice(
           .decl routing(assembly: text, part: text).
           .index routing(part).
           component(P, C, self) :- routing(P, C).
-          source(P, C, self) :- routing(P, C).
-          source(P, X, M) :- routing(P, C), source(C, X, M).
           """);
+      text.append(sourcing.hidesOwnParts() ? "" : "source(P, C, self) :- routing(P, C).\n");
+      text.append("source(P, X, M) :- routing(P, C), source(C, X, M).\n");
     }
     return text.toString();
   }

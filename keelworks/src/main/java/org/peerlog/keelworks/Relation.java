@@ -15,7 +15,11 @@ public enum Relation {
   WAIVER("part,expires"),
   /** A maker's waiver under the standard rules, whose own {@code waiver} is the auditor's. */
   CONCESSION("part,expires"),
-  APPROVAL("part,expires");
+  APPROVAL("part,expires"),
+  SEALED("part"),
+  KIT("part"),
+  CONSUMABLE("assembly,part,supplier"),
+  PACK("assembly,part,supplier");
 
   private final String header;
 
@@ -45,6 +49,10 @@ public enum Relation {
       case WAIVER -> practice.waivers() && !world.hasStandardRules();
       case CONCESSION -> practice.waivers() && world.hasStandardRules();
       case APPROVAL -> practice.certifies();
+      case SEALED -> world.sourcing(peer).seals() && !world.hasStandardRules();
+      case KIT -> world.sourcing(peer).opensKits() && !world.hasStandardRules();
+      case CONSUMABLE -> world.sourcing(peer).seals() && world.hasStandardRules();
+      case PACK -> world.sourcing(peer).hidesOwnParts() && world.hasStandardRules();
     };
   }
 }

@@ -10,5 +10,11 @@ public enum Rules {
    */
   STANDARD,
   /** The standard rules, to which every third member appends its {@link AddedRules}. */
-  STANDARD_WITH_ADDITIONS
+  STANDARD_WITH_ADDITIONS,
+  /** The benchmark's own, where half of the members have {@link OwnSources}. */
+  BENCHMARK_WITH_OWN_SOURCES,
+  /**
+   * The standard rules, where half of the members add {@link OwnSources} and a tenth a certifier.
+   */
+  STANDARD_WITH_OWN_SOURCES
 }

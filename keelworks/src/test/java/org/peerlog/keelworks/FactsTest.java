@@ -93,7 +93,9 @@ class FactsTest {
     "false, BENCHMARK",
     "true, BENCHMARK",
     "true, STANDARD",
-    "true, STANDARD_WITH_ADDITIONS"
+    "true, STANDARD_WITH_ADDITIONS",
+    "false, BENCHMARK_WITH_OWN_SOURCES",
+    "false, STANDARD_WITH_OWN_SOURCES"
   })
   void everyWriteRemovesFactsThatAreThereAndAddsFactsThatAreNot(boolean manyLoops, Rules rules)
       throws IOException {

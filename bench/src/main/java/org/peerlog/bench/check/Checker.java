@@ -59,8 +59,8 @@ public final class Checker {
     var most =
         new Consortium(
             world, writes, each -> inForce(each, before, after, /* forMostParts= */ true));
-    LongSet required = Reach.from(LongSet.of(subject), least.upstream(), least).parts();
-    LongSet possible = Reach.from(LongSet.of(subject), most.upstream(), most).parts();
+    LongSet required = least.sources(LongSet.of(subject)).parts();
+    LongSet possible = most.sources(LongSet.of(subject)).parts();
     var given = new LongOpenHashSet(rowHashes);
     var search = new Search(most);
     List<Consortium> states = List.of(least, most);
@@ -119,6 +119,9 @@ public final class Checker {
     }
 
     Expected answer(Ask ask) {
+      if (world.hasOwnSources() && ask.form() != Ask.Form.AUDIT && ask.form() != Ask.Form.PLAIN) {
+        throw new IllegalArgumentException("only audits can be checked under --own-sources");
+      }
       Reach reach =
           switch (ask.form()) {
             case AUDIT, PLAIN, LEFT_RECURSIVE ->
@@ -258,7 +261,7 @@ public final class Checker {
     }
 
     private Reach upstream(LongSet seeds) {
-      return Reach.from(seeds, consortium.upstream(), consortium);
+      return consortium.sources(seeds);
     }
 
     private Digest.Builder part(long part) {

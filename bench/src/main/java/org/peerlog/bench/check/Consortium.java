@@ -3,6 +3,7 @@ package org.peerlog.bench.check;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -62,6 +63,34 @@ final class Consortium {
       }
       return facts;
     };
+  }
+
+  /** What {@code source} gives for these parts. */
+  Reach sources(LongSet seeds) {
+    Step bills = upstream();
+    if (!world.hasOwnSources()) {
+      return Reach.from(seeds, bills, this);
+    }
+    var listed = new LongOpenHashSet();
+    var lines = new LongArrayList();
+    Step following =
+        (part, into) -> {
+          int facts = bills.from(part, into);
+          lines.clear();
+          lines.addAll(into);
+          world.ownSources().keepListed(part, lines);
+          lines.forEach(listed::add);
+          world.ownSources().keepFollowed(part, into);
+          return facts;
+        };
+    Reach followed = Reach.from(seeds, following, this);
+    long onlyListed =
+        listed
+            .longStream()
+            .filter(part -> !followed.parts().contains(part))
+            .map(this::records)
+            .sum();
+    return new Reach(listed, followed.facts() + onlyListed, followed.hops());
   }
 
   /** To the assemblies that use a part, or accept it as a substitute. */

@@ -17,7 +17,7 @@ final class Contender {
   private static final double LIMIT_MILLIS = 1000;
 
   /** Enough to keep every core busy, though an audit spends much of its time between nodes. */
-  private static final int CLIENTS_PER_CORE = 8;
+  static final int CLIENTS_PER_CORE = 8;
 
   /** The rates that are tried for the peak, as shares of the capacity, from the top down. */
   private static final double[] SHARES = {0.95, 0.85, 0.72, 0.58, 0.42, 0.25};

@@ -39,6 +39,9 @@ final class SetupOptions {
   @Option(names = "--own-practices", description = "The standard rules, which a third add to.")
   boolean ownPractices;
 
+  @Option(names = "--own-sources", description = "Half list other parts than they follow.")
+  boolean ownSources;
+
   @Option(names = "--many-loops", description = "Thousands of loops, which writes break and mend.")
   boolean manyLoops;
 
@@ -81,6 +84,9 @@ final class SetupOptions {
     if (ownPractices && kind != Setup.Kind.PEERLOG) {
       throw new IllegalArgumentException("only Peerlog has --own-practices");
     }
+    if (ownSources && (ownPractices || kind == Setup.Kind.POSTGRES)) {
+      throw new IllegalArgumentException("--own-sources is not for PostgreSQL or --own-practices");
+    }
     int count = kind != Setup.Kind.PEERLOG ? 1 : hosts.isEmpty() ? nodes : hosts.size();
     int first =
         port != null
@@ -94,6 +100,7 @@ final class SetupOptions {
         unrelated,
         standardRules || ownPractices,
         ownPractices,
+        ownSources,
         manyLoops,
         count,
         hosts,

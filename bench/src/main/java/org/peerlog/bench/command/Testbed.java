@@ -113,6 +113,9 @@ record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment)
     if (setup.standardRules()) {
       figures.put("standard_rules", true).put("own_practices", setup.ownPractices());
     }
+    if (setup.ownSources()) {
+      figures.put("own_sources", true);
+    }
     if (setup.manyLoops()) {
       figures.put("many_loops", true);
     }

@@ -26,6 +26,7 @@ public record Setup(
     int unrelated,
     boolean standardRules,
     boolean ownPractices,
+    boolean ownSources,
     boolean manyLoops,
     int nodes,
     List<String> hosts,
@@ -58,11 +59,16 @@ public record Setup(
   }
 
   public Keelworks world() {
-    Rules rules =
-        ownPractices
-            ? Rules.STANDARD_WITH_ADDITIONS
-            : standardRules ? Rules.STANDARD : Rules.BENCHMARK;
-    return new Keelworks(seed, new Scale(peers, facts, unrelated, manyLoops), rules);
+    return new Keelworks(seed, new Scale(peers, facts, unrelated, manyLoops), rules());
+  }
+
+  private Rules rules() {
+    if (ownSources) {
+      return standardRules ? Rules.STANDARD_WITH_OWN_SOURCES : Rules.BENCHMARK_WITH_OWN_SOURCES;
+    }
+    return ownPractices
+        ? Rules.STANDARD_WITH_ADDITIONS
+        : standardRules ? Rules.STANDARD : Rules.BENCHMARK;
   }
 
   public int cores() {
@@ -87,6 +93,7 @@ public record Setup(
             unrelated,
             standardRules,
             ownPractices,
+            ownSources,
             manyLoops,
             nodes,
             hosts,

@@ -18,6 +18,9 @@ import org.peerlog.keelworks.graph.SupplyGraph;
  * edge from each assembly that may use it. No status is worked out in advance.
  */
 final class ImportFiles {
+  private static final String LISTS = "LISTS";
+  private static final String FOLLOWS = "FOLLOWS";
+
   private final Keelworks world;
   private final PrintWriter parts;
   private final PrintWriter uses;
@@ -42,7 +45,7 @@ final class ImportFiles {
         var uses = open(in(folder).get(2))) {
       members.println("number:int,name,accepted:string[],writes:int");
       parts.println(":ID,id,maker,standard,expires:int,approval:int,waiver:int,raw:boolean");
-      uses.println(":START_ID,:END_ID");
+      uses.println(":START_ID,:END_ID,:TYPE");
       var files = new ImportFiles(world, parts, uses);
       for (int peer = 0; peer < world.scale().peers(); peer++) {
         String accepted = String.join(";", world.practice(peer).standards());
@@ -68,7 +71,7 @@ final class ImportFiles {
             ? ",,"
             : practice.certifier() == null
                 ? standard + "," + paperwork.expires(part) + ","
-                : ",," + paperwork.expires(part);
+                : approval(paperwork.expires(part));
     int waiver = practice.waivers() ? paperwork.waiverExpires(part) : Paperwork.ABSENT;
     world.graph().components(part, components);
     boolean isRaw = world.hasStandardRules() && (components.isEmpty() || SupplyGraph.isScrap(part));
@@ -83,14 +86,35 @@ final class ImportFiles {
             isRaw ? "true" : ""));
     facts += 1 + (standard == null ? 0 : 1) + (waiver == Paperwork.ABSENT ? 0 : 1);
     for (int i = 0; i < components.size(); i++) {
-      link(part, components.getLong(i));
-      link(part, world.graph().substitute(maker, components.getLong(i)));
+      line(part, components.getLong(i));
+      line(part, world.graph().substitute(maker, components.getLong(i)));
     }
+    link(part, world.ownSources().consumable(part), LISTS);
+    link(part, world.ownSources().pack(part), FOLLOWS);
   }
 
-  private void link(long assembly, long component) {
+  /** Under the standard rules, an approval counts as a certificate to the usual standard. */
+  private String approval(int expires) {
+    return world.hasStandardRules()
+        ? Paperwork.USUAL_STANDARD + "," + expires + ","
+        : ",," + expires;
+  }
+
+  private void line(long assembly, long component) {
+    link(assembly, component, typeOfLine(world, Parts.maker(assembly), component));
+  }
+
+  /** {@code USES} both lists and follows its part. */
+  static String typeOfLine(Keelworks world, int buyer, long component) {
+    if (!world.ownSources().follows(buyer, component)) {
+      return LISTS;
+    }
+    return world.ownSources().lists(buyer, component) ? "USES" : FOLLOWS;
+  }
+
+  private void link(long assembly, long component, String type) {
     if (component != Parts.NONE) {
-      uses.println(assembly + "," + component);
+      uses.println(assembly + "," + component + "," + type);
       facts++;
     }
   }

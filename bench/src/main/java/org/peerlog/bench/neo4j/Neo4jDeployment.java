@@ -98,7 +98,7 @@ public final class Neo4jDeployment implements Deployment {
             "--report-file=" + folder.resolve("import.report"),
             "--nodes=Member=" + files.get(0),
             "--nodes=Part=" + files.get(1),
-            "--relationships=USES=" + files.get(2)));
+            "--relationships=" + files.get(2)));
     Shell.run(command);
     for (Path file : files) {
       Files.delete(file);

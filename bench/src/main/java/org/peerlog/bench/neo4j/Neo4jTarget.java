@@ -64,6 +64,7 @@ final class Neo4jTarget implements Target {
           deadline,
           (out, in) -> {
             out.writeByte(ask.isUpstreamForm(world) ? 'f' : world.hasStandardRules() ? 's' : 'a');
+            out.writeBoolean(world.hasOwnSources());
             out.writeUTF(Parts.name(ask.subject()));
             out.writeLong(deadline.toMillis());
             out.flush();
@@ -98,8 +99,8 @@ final class Neo4jTarget implements Target {
               out.writeInt(peer);
               out.writeInt(k);
               out.writeInt(write.remove().size() + write.add().size());
-              writeFacts(write.remove(), /* areAdded= */ false, out);
-              writeFacts(write.add(), /* areAdded= */ true, out);
+              writeFacts(peer, write.remove(), /* areAdded= */ false, out);
+              writeFacts(peer, write.add(), /* areAdded= */ true, out);
               out.flush();
               return in.readBoolean();
             });
@@ -118,15 +119,23 @@ final class Neo4jTarget implements Target {
     idle.forEach(Neo4jTarget::close);
   }
 
-  private static void writeFacts(List<Writes.Fact> facts, boolean areAdded, DataOutputStream out)
+  private void writeFacts(int peer, List<Writes.Fact> facts, boolean areAdded, DataOutputStream out)
       throws IOException {
     for (Writes.Fact fact : facts) {
       out.writeBoolean(areAdded);
-      out.writeUTF(fact.relation().id());
+      out.writeUTF(propertyOrType(peer, fact));
       out.writeUTF(fact.values().get(0).toString());
       out.writeUTF(fact.values().get(1).toString());
       out.writeInt(expiry(fact));
     }
+  }
+
+  private String propertyOrType(int peer, Writes.Fact fact) {
+    return switch (fact.relation()) {
+      case CERTIFICATE -> "expires";
+      case APPROVAL -> world.hasStandardRules() ? "expires" : "approval";
+      default -> ImportFiles.typeOfLine(world, peer, Parts.named(fact.values().get(1).toString()));
+    };
   }
 
   /** As a number such as 20270101, however the rules write it. Only paperwork has one. */

@@ -30,7 +30,7 @@ public final class Loader {
         owner.installRules(
             world.hasStandardRules()
                 ? StandardRules.text() + AddedRules.of(world, peer) + Practice.BOOKKEEPING
-                : world.practice(peer).rules());
+                : world.practice(peer).rules(world.sourcing(peer)));
     long rows = 0;
     for (Relation relation : Facts.relations(world, peer)) {
       var generated = new AtomicLong(-1);

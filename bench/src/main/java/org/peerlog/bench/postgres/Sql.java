@@ -81,7 +81,7 @@ final class Sql {
           "INSERT INTO %s SELECT *, %s FROM %s".formatted(relation.id(), owner, source);
       case CERTIFICATE, WAIVER, APPROVAL ->
           "INSERT INTO %s SELECT * FROM %s".formatted(relation.id(), source);
-      case SOLD, RAW, CONCESSION ->
+      case SEALED, KIT, CONSUMABLE, PACK, SOLD, RAW, CONCESSION ->
           throw new IllegalArgumentException("the warehouse keeps no " + relation.id());
     };
   }

@@ -44,6 +44,7 @@ class PostgresTest {
             false,
             false,
             false,
+            false,
             1,
             List.of(),
             null,

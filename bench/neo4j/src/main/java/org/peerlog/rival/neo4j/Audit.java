@@ -11,9 +11,8 @@ import org.neo4j.graphdb.Result.ResultRow;
  */
 enum Audit {
   MAIN_JOB(
+      /* hasSubject= */ false,
       """
-      MATCH (:Part {id: $subject})-[:USES*1..]->(p)
-      WITH DISTINCT p
       RETURN p.id AS part, p.maker AS maker,
         CASE WHEN (p.expires >= 20270101 AND p.standard IN $accepted[p.maker])
           OR p.approval >= 20270101 OR p.waiver >= 20270101
@@ -26,9 +25,8 @@ enum Audit {
   },
 
   STANDARD_QUERY(
+      /* hasSubject= */ false,
       """
-      MATCH (:Part {id: $subject})-[:USES*1..]->(p)
-      WITH DISTINCT p
       RETURN p.id AS part, p.maker AS maker, p.standard AS standard, p.expires AS expires
       """) {
     @Override
@@ -42,9 +40,8 @@ enum Audit {
    * check that each leads to something raw.
    */
   UPSTREAM_FORM(
+      /* hasSubject= */ true,
       """
-      MATCH (:Part {id: $subject})-[:USES*0..]->(p)
-      WITH DISTINCT p
       RETURN p.id AS part, p.maker AS maker, p.standard AS standard, p.expires AS expires,
         CASE WHEN EXISTS { (p)-[:USES]->() } THEN 'bill' WHEN p.raw THEN 'raw' ELSE '' END AS basis
       """) {
@@ -74,10 +71,29 @@ enum Audit {
   private static final int TODAY = 20270101;
   private static final String FINDING = ",finding,";
 
-  final String cypher;
+  private static final String OWN_SOURCES =
+      """
+      MATCH (:Part {id: $subject})-[:USES|FOLLOWS*0..]->(a)
+      WITH DISTINCT a
+      MATCH (a)-[:USES|LISTS]->(p)
+      """;
 
-  Audit(String cypher) {
-    this.cypher = cypher;
+  private final String usual;
+  private final String withOwnSources;
+
+  Audit(boolean hasSubject, String rows) {
+    usual =
+        "MATCH (:Part {id: $subject})-[:USES*%d..]->(p) WITH DISTINCT p %s"
+            .formatted(hasSubject ? 0 : 1, rows);
+    withOwnSources =
+        hasSubject
+            ? "CALL () { %s RETURN p UNION MATCH (p:Part {id: $subject}) RETURN p } %s"
+                .formatted(OWN_SOURCES, rows)
+            : OWN_SOURCES + "WITH DISTINCT p " + rows;
+  }
+
+  String cypher(boolean hasOwnSources) {
+    return hasOwnSources ? withOwnSources : usual;
   }
 
   /** Takes each row as its cells, joined by commas. */

@@ -26,12 +26,12 @@ import org.neo4j.graphdb.Transaction;
 
 /**
  * The consortium as a property graph. A {@code Part} has its certificate, approval and waiver as
- * properties, and {@code USES} its components and their accepted substitutes. A {@code Member} has
- * the standards that it accepts, and the number of writes that it has taken.
+ * properties, and {@code USES} its components and their accepted substitutes. Under its maker's own
+ * rules it may only {@code LISTS} one, or only {@code FOLLOWS} it. A {@code Member} has the
+ * standards that it accepts, and the number of writes that it has taken.
  */
 final class Graph {
   private static final Label PART = Label.label("Part");
-  private static final RelationshipType USES = RelationshipType.withName("USES");
 
   private final GraphDatabaseService database;
   private final Map<String, Object> accepted = new HashMap<>();
@@ -42,9 +42,10 @@ final class Graph {
   /**
    * One fact, added or removed.
    *
+   * @param name of the property that it sets, or of its relationship's type
    * @param text the component of a bill, or the standard of a certificate
    */
-  record Change(boolean isAdded, String relation, String part, String text, int expires) {}
+  record Change(boolean isAdded, String name, String part, String text, int expires) {}
 
   Graph(Path home, long pageCacheBytes) {
     DatabaseManagementService service =
@@ -74,13 +75,16 @@ final class Graph {
     started = new AtomicIntegerArray(writes.stream().mapToInt(count -> count).toArray());
     committed = new AtomicIntegerArray(copy(started));
     // Reads every record once, so that the page cache is full before anything is measured.
-    database.executeTransactionally("MATCH (p:Part)-[:USES]->(q) RETURN max(q.id)");
+    database.executeTransactionally("MATCH (p:Part)-->(q) RETURN max(q.id)");
   }
 
-  void audit(Audit audit, String subject, Duration deadline, Audit.Lines lines) throws IOException {
+  void audit(
+      Audit audit, boolean hasOwnSources, String subject, Duration deadline, Audit.Lines lines)
+      throws IOException {
     try (Transaction transaction = database.beginTx(deadline.toMillis(), TimeUnit.MILLISECONDS)) {
       audit.send(
-          transaction.execute(audit.cypher, Map.of("subject", subject, "accepted", accepted)),
+          transaction.execute(
+              audit.cypher(hasOwnSources), Map.of("subject", subject, "accepted", accepted)),
           subject,
           lines);
     }
@@ -114,19 +118,19 @@ final class Graph {
   /** A part has one certificate or approval, and a write that removes it adds another. */
   private static void apply(Transaction transaction, Change change) {
     Node part = transaction.findNode(PART, "id", change.part);
-    switch (change.relation) {
-      case "certificate" -> part.setProperty("expires", change.expires);
-      case "approval" -> part.setProperty("approval", change.expires);
-      default -> link(part, transaction.findNode(PART, "id", change.text), change.isAdded);
+    switch (change.name) {
+      case "expires", "approval" -> part.setProperty(change.name, change.expires);
+      default -> link(part, transaction.findNode(PART, "id", change.text), change);
     }
   }
 
-  private static void link(Node assembly, Node component, boolean isAdded) {
-    if (isAdded) {
-      assembly.createRelationshipTo(component, USES);
+  private static void link(Node assembly, Node component, Change change) {
+    var type = RelationshipType.withName(change.name);
+    if (change.isAdded) {
+      assembly.createRelationshipTo(component, type);
       return;
     }
-    try (var links = assembly.getRelationships(Direction.OUTGOING, USES)) {
+    try (var links = assembly.getRelationships(Direction.OUTGOING, type)) {
       links.stream()
           .filter(link -> link.getEndNode().equals(component))
           .findFirst()

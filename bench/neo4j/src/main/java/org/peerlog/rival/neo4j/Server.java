@@ -79,11 +79,13 @@ public final class Server {
 
   /** Neo4j has no snapshots, so the reply says which writes the answer may or may not have seen. */
   private void audit(Audit audit) throws IOException {
+    boolean hasOwnSources = in.readBoolean();
     String subject = in.readUTF();
     Duration deadline = Duration.ofMillis(in.readLong());
     int[] before = graph.writesCommitted();
     graph.audit(
         audit,
+        hasOwnSources,
         subject,
         deadline,
         cells -> {
