@@ -2,13 +2,14 @@ package org.peerlog.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.Codec;
-import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.LongChains;
 import org.peerlog.simulation.workload.OwnRules;
@@ -23,6 +24,7 @@ final class KeyWatch {
   private final Consortium consortium;
   private final Pattern keys;
   private final BiPredicate<Peer, String> maySee;
+  private final Set<String> sealed = new HashSet<>();
   private long sightings;
 
   KeyWatch(Consortium consortium, LongChains chains) {
@@ -41,19 +43,24 @@ final class KeyWatch {
     return sightings;
   }
 
-  /**
-   * Simulated seals hide nothing, so what is sealed is left out here, and seen in the bundle that
-   * takes it on.
-   */
-  void onFrame(int node, byte[] frame) {
-    Message message = Codec.decode(frame);
-    String readable = new String(new Codec().encode(message), ISO_8859_1); // Not compressed.
-    if (message instanceof Message.Report report) {
-      for (Message.SealedBatch each : report.sealedBatches()) {
-        readable = readable.replace(new String(each.sealed(), ISO_8859_1), "");
-      }
+  /** Simulated seals hide nothing, so these bytes count as shown to their addressee alone. */
+  void onSealed(int addressee, byte[] bytes) {
+    String readable = new String(bytes, ISO_8859_1);
+    if (keys.matcher(readable).find()) {
+      search(addressee, readable);
+      sealed.add(readable);
     }
-    search(node, readable);
+  }
+
+  void onFrame(int node, byte[] frame) {
+    byte[] uncompressed = new Codec().encode(Codec.decode(frame));
+    String readable = new String(uncompressed, ISO_8859_1);
+    if (keys.matcher(readable).find()) {
+      for (String each : sealed) {
+        readable = readable.replace(each, "");
+      }
+      search(node, readable);
+    }
   }
 
   private void search(int node, String readable) {

@@ -66,9 +66,14 @@ final class Network {
 
     byte @Nullable [] seal(long context, byte[] contents) {
       wiretap.calls.sealed(from.id, contents, scheduler.now());
-      return key == NO_KEY
-          ? null
-          : new ByteWriter(64).putLong(stamp(key, context)).putBytes(contents).toArray();
+      if (key == NO_KEY) {
+        return null;
+      }
+      byte[] sealed = new ByteWriter(64).putLong(stamp(key, context)).putBytes(contents).toArray();
+      if (keyWatch != null) {
+        keyWatch.onSealed(to.id, sealed);
+      }
+      return sealed;
     }
 
     byte @Nullable [] open(long context, byte[] sealed) {
