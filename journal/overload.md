@@ -288,3 +288,15 @@ Trained releases of 55954b78 and of f1e5ff5e then ran in turns on another host, 
 
 The new build served fewer answers in every pair, and `overload/overload_by_one_token.py` failed once for its goodput. To refuse more is no fix, so the rank (58516eb5, with its case in 526f9a38), and the pace with the parser's timer (1489418c), were reverted.
 The two builds differ in much else, so these runs do not show which change lost the answers. Measure each of those commits alone, on quiet cores, before it comes back.
+
+### After the revert
+
+Untrained builds of 55954b78 and of 7c108c5d, which lacks both changes, ran in three turns on a quiet host. `storm` (seed 9512) and `restart` (seed 9513) had eight cores each, side by side.
+
+| misses; answers | `storm`, 55954b78 | `storm`, 7c108c5d | `restart`, 55954b78 | `restart`, 7c108c5d |
+|---|---|---|---|---|
+| 1 | 0; 7,648 | 0; 8,337 | 2; 926 | 2; 923 |
+| 2 | 0; 7,139 | 0; 7,917 | 2; 934 | 2; 1,090 |
+| 3 | 0; 8,995 | 0; 7,334 | 2; 1,211 | 2; 1,046 |
+
+So without those two changes as many are answered as in 0.4.0. The changes themselves have still not run on a quiet host.

@@ -201,3 +201,18 @@ A whole miss was then measured on two nodes with 19 million facts, with a cache 
 That meets the goal of 11 µs, but we did not count how many probes reached the disk. In that load, each of the four copies built one file.
 
 Keying RocksDB by part would have deleted these files, but a lookup there takes 4 µs or more, against 1.2. A stored dossier depends on the day, the rules and `outside`, and deletes nothing. Neither was built.
+
+## What the fixes for lost writes and false passes added
+
+Builds of 55954b78 and 7c108c5d took three turns on a quiet host: 400 peers and 5 million facts on 12 nodes and 12 cores, under the standard rules, after 90 s of warm-up (seed 61001). No answer was wrong.
+
+| | 55954b78 | 7c108c5d |
+|---|---|---|
+| CPU for a write, at 1,000 a second with no audits, ms | 3.1 / 2.9 / 3.0 | 4.3 / 4.5 / 4.3 |
+| CPU for a row of the form, with no writes, µs | 6.6 / 7.1 / 6.8 | 7.7 / 6.9 / 7.5 |
+| 150 forms a second beside those writes: p50, ms | 15 / 16 / 15 | 53 / 36 / 19 |
+| their p99, ms | 142 / 124 / 143 | 350 / 380 / 161 |
+
+One profile of each, on a busy machine, had 11,700 samples against 14,500. The gate took 1,100 more, of which `BillHistory` had 450 and `LostTailCheck` 150, mostly in lookups.
+The sync of [the primary's note](bugs/B3223-a-power-cut-and-a-lost-replicas-folder.md) took 500 more, and five wake-ups. The witnesses' thread took 24 µs more for a write. No one step is a tenth of a write, so nothing was changed.
+At full size a peer is written 2.5 times a second, so this is about 1.3 of 460 cores. On 12 cores it is the same 1.3.
