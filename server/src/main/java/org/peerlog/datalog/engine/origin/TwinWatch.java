@@ -92,7 +92,7 @@ final class TwinWatch {
 
   /** Origins look at different times, so each sees the load of those that have moved before it. */
   private long lookAfter(long now) {
-    long least = 1 + context.limits().longWalkMillis() / LEAST_GAP_DIVISOR;
+    long least = 1L + context.limits().longWalkMillis() / LEAST_GAP_DIVISOR;
     long gap = Math.max(least, (now - startedAt) / AGE_PER_GAP);
     return now + gap + Math.floorMod(HashCommon.mix(query + now), gap);
   }
