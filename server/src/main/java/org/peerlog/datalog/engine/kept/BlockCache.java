@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * mostly wanted together, so this spares most system calls. Thread-safe.
  */
 final class BlockCache {
-  private static final int BLOCK_BYTES = 4096;
+  static final int BLOCK_BYTES = 4096;
 
   private final KeptFiles files;
   private final Block[] blocks;

@@ -163,6 +163,17 @@ public final class KeptStore {
     index.put(key, KeptIndex.NOWHERE);
   }
 
+  /**
+   * A number that records share if one read gives them, and that grows along a file. It is 0 if
+   * there is no such record. It does not read the disk.
+   */
+  public int blockOf(long key) {
+    long place = index.get(key);
+    return byNumber.get(KeptIndex.segmentOf(place)) == null
+        ? 0
+        : (int) (place / BlockCache.BLOCK_BYTES);
+  }
+
   /** Soon no file has anything that the asker was given by that giver. */
   public synchronized void erase(int asker, int giver) {
     for (Segment each : segments) {

@@ -68,6 +68,12 @@ final class KeptTable {
     return subgoal.hash(seed);
   }
 
+  /** See {@link KeptStore#blockOf}. */
+  int blockOf(long key) {
+    int own = store.blockOf(key ^ ownBits);
+    return own != 0 || likeness == null ? own : store.blockOf(key);
+  }
+
   /** Of each of so many calls, a run of {@link WalkEntry}s. */
   long[] keysOf(WalkEntry calls, int count) {
     long[] keys = new long[count];
