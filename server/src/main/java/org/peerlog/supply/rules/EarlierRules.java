@@ -3,6 +3,7 @@ package org.peerlog.supply.rules;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
+import static org.peerlog.supply.rules.RenamedRelations.renamed;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,13 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.Amendment;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Rewrite;
 import org.peerlog.datalog.language.ast.Export;
-import org.peerlog.datalog.language.ast.Literal.Atom;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.check.Use;
@@ -29,11 +30,12 @@ import org.peerlog.datalog.memory.Fuel;
 
 /**
  * Has a peer with an earlier release's standard rules judge its parts by the present ones. Its own
- * rules stay, and a table that its release lacks counts as empty.
+ * rules stay, and a table that its release lacks counts as empty. It may have renamed relations.
  *
  * <p>Invariant: a revoked part never passes because its maker's standard rules are old. If the
  * member has edited a rule that has since been corrected, all its rules stay, and each part with a
- * revocation that no later certificate has lifted gets the status {@code revoked on …} too.
+ * revocation that no later certificate has lifted gets the status {@code revoked on …} too. If its
+ * rules do not fit even that, each part with any revocation is a finding.
  */
 final class EarlierRules {
   /** Before the name of a relation that a peer's release lacks, which may be one of its own. */
@@ -53,6 +55,14 @@ final class EarlierRules {
           Issued > Day, Issued <= today, Issued <= Expires.
       """;
 
+  /** Needs only the table. Such a row is a revocation to a waiver, whatever its status says. */
+  private static final String LAST_RESORT =
+      """
+      evidence(P, "revoked, under outdated standard rules", unknown, 0, "", revoked, 0001-01-01) :-
+          revoked(P%1$s).
+      revoked(part%2$s).
+      """;
+
   /** Newest first. */
   private static final List<Program> RELEASES =
       Fuel.paidBy(
@@ -62,27 +72,15 @@ final class EarlierRules {
   private static final List<Release> KNOWN =
       Fuel.paidBy((_, _) -> {}, () -> RELEASES.stream().map(Release::of).toList());
 
-  /** The relations that have such rules in any release. */
-  private static final Set<String> JUDGING =
-      KNOWN.stream()
-          .flatMap(each -> each.judging.stream())
-          .map(rule -> rule.head().relation())
-          .collect(toSet());
-
   /**
    * @param judging the shapes of its rules on which {@code evidence} rests
    * @param update makes those the present ones
    */
-  private record Release(Set<Rule> judging, Amendment update) {
+  private record Release(Program rules, Set<Rule> judging, Amendment update) {
     static Release of(Program release) {
       Set<Rule> judging = judgingRules(release).keySet();
       Map<Rule, Rule> present = judgingRules(RELEASES.getFirst());
       UnaryOperator<String> named = name -> release.relation(name) == null ? PREFIX + name : name;
-      var renaming =
-          new Rewrite(
-              UnaryOperator.identity(),
-              atom -> new Atom(named.apply(atom.relation()), null, atom.arguments(), atom.span()),
-              List.of());
       Set<Rule> dropped = new LinkedHashSet<>(judging);
       dropped.removeAll(present.keySet());
       // A member's own rules may use a relation that the standard ones no longer have.
@@ -90,18 +88,38 @@ final class EarlierRules {
       List<Rule> added =
           present.entrySet().stream()
               .filter(each -> !judging.contains(each.getKey()))
-              .map(each -> renaming.of(each.getValue()))
+              .map(each -> renamed(each.getValue(), named))
               .toList();
       List<Relation> helpers =
           judgingRelations(RELEASES.getFirst()).stream()
               .filter(each -> release.relation(each.name()) == null)
               .map(each -> helper(PREFIX + each.name(), each))
               .toList();
-      return new Release(judging, new Amendment(dropped, helpers, added));
+      return new Release(release, judging, new Amendment(dropped, helpers, added));
     }
 
-    long sharedWith(Set<Rule> shapes) {
-      return judging.stream().filter(shapes::contains).count();
+    /** As it would be with the names that the program has for its relations. */
+    Match matchWith(Program written) {
+      var names = new RenamedRelations(rules, written, EVIDENCE);
+      Set<Rule> own =
+          judging.stream()
+              .map(rule -> names.apply(rule.head().relation()))
+              .distinct()
+              .flatMap(name -> shapesOf(name, written).stream())
+              .collect(toSet());
+      return new Match(
+          this,
+          names,
+          judging.stream().filter(rule -> own.contains(renamed(rule, names))).collect(toSet()));
+    }
+  }
+
+  /**
+   * @param shared those of the release's judging rules that a program has
+   */
+  private record Match(Release release, UnaryOperator<String> names, Set<Rule> shared) {
+    long distance() {
+      return release.judging.size() - 2L * shared.size();
     }
   }
 
@@ -144,20 +162,36 @@ final class EarlierRules {
   }
 
   private static Program withPresentJudging(Program written) {
-    Set<Rule> shapes =
-        JUDGING.stream().flatMap(name -> shapesOf(name, written).stream()).collect(toSet());
-    Release nearest =
-        Collections.min(
-            KNOWN, comparingLong(each -> each.judging.size() - 2 * each.sharedWith(shapes)));
-    if (nearest.update.added().isEmpty()
-        || 3 * nearest.sharedWith(shapes) < nearest.judging.size()) {
+    Match present = KNOWN.getFirst().matchWith(written);
+    if (present.shared.containsAll(present.release.judging)) {
       return written;
     }
-    if (shapes.containsAll(nearest.update.dropped())
-        && applied(nearest.update, written) instanceof Program updated) {
+    Match nearest =
+        Collections.min(
+            KNOWN.stream().map(each -> each.matchWith(written)).toList(),
+            comparingLong(Match::distance));
+    Amendment update = nearest.release.update;
+    if (update.added().isEmpty() || 3 * nearest.shared.size() < nearest.release.judging.size()) {
+      return written;
+    }
+    UnaryOperator<String> names = nearest.names;
+    if (nearest.shared.containsAll(update.dropped())
+        && applied(withNames(update, names), written) instanceof Program updated) {
       return updated;
     }
-    return applied(caution(written), written) instanceof Program cautious ? cautious : written;
+    int inRevoked = arityOf(names.apply("revoked"), written);
+    int inCertificate = arityOf(names.apply("certificate"), written);
+    return Stream.of(caution(Math.max(3, inRevoked), inCertificate), lastResort(inRevoked))
+        .flatMap(each -> Stream.ofNullable(applied(withNames(each, names), written)))
+        .findFirst()
+        .orElse(written);
+  }
+
+  private static Amendment withNames(Amendment amendment, UnaryOperator<String> names) {
+    return new Amendment(
+        amendment.dropped().stream().map(rule -> renamed(rule, names)).collect(toSet()),
+        amendment.helpers(),
+        amendment.added().stream().map(rule -> renamed(rule, names)).toList());
   }
 
   /** Null if the member's own rules do not fit it. */
@@ -169,9 +203,8 @@ final class EarlierRules {
     }
   }
 
-  private static Amendment caution(Program written) {
-    int inRevoked = Math.max(3, arityOf("revoked", written));
-    int inCertificate = Math.max(4, arityOf("certificate", written));
+  private static Amendment caution(int inRevoked, int certificateColumns) {
+    int inCertificate = Math.max(4, certificateColumns);
     Program rules =
         Program.parseAsWritten(
             CAUTIOUS_RULES
@@ -186,10 +219,17 @@ final class EarlierRules {
                         ", 0001-01-01".repeat(inCertificate - 1)));
     Relation lifted = requireNonNull(rules.relation(PREFIX + "lifted"));
     List<Rule> added = new ArrayList<>(requireNonNull(rules.relation(EVIDENCE)).rules());
-    if (arityOf("certificate", written) == inCertificate) { // Otherwise none has a day of issue.
+    if (certificateColumns == inCertificate) { // Otherwise none has a day of issue.
       added.addAll(lifted.rules());
     }
     return new Amendment(Set.of(), List.of(helper(lifted.name(), lifted)), added);
+  }
+
+  private static Amendment lastResort(int inRevoked) {
+    int more = Math.max(0, inRevoked - 1);
+    Program rules =
+        Program.parseAsWritten(LAST_RESORT.formatted(", _".repeat(more), ", 0".repeat(more)));
+    return new Amendment(Set.of(), List.of(), requireNonNull(rules.relation(EVIDENCE)).rules());
   }
 
   private static int arityOf(String name, Program program) {

@@ -12,8 +12,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.ast.Export;
+import org.peerlog.datalog.language.ast.Relation;
 
 /** An audit is the same whichever release's standard rules a maker has kept. */
 class EarlierRulesTest {
@@ -45,8 +48,46 @@ class EarlierRulesTest {
             .formatted(standard(random), day(random), standard(random), day(random));
     for (String release : OLDEST_FIRST) {
       String all = facts + (release.contains("site_certificate") ? sites : "");
-      assertThat(answers(release + all)).isEqualTo(answers(RULES + all));
+      List<List<List<String>>> present = answers(RULES + all);
+      assertThat(answers(release + all)).isEqualTo(present);
+      assertThat(answers(withOtherNames(release + all, random)).getFirst())
+          .isEqualTo(present.getFirst());
     }
+  }
+
+  /** Renames about half of the private relations, but none that only later rules judge by. */
+  private static String withOtherNames(String program, SplittableRandom random) {
+    String text = program;
+    for (Relation each : Program.parseAsWritten(program).relations()) {
+      if (each.export() instanceof Export.Private
+          && !each.name().equals("former_revocation")
+          && random.nextBoolean()) {
+        text = renamed(text, each.name());
+      }
+    }
+    return text;
+  }
+
+  private static String renamed(String program, String name) {
+    return program.replaceAll("\\b" + name + "\\(", "our_" + name + "(");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"basis", "revoked", "certificate", "status"})
+  void aRevokedPartFailsWhereTheMemberHasRenamedARelation(String name) {
+    String edited = OF_0_3_0.replace("listed(P), not bought_outside(P),", "listed(P),");
+    for (String rules : List.of(OF_0_3_0, edited)) {
+      String maker = rules.replace("component, status,", "component,") + PIN;
+      assertThat(reasonsOfPin(renamed(maker, name))).isEmpty();
+      assertThat(reasonsOfPin(renamed(maker + REVOKED, name))).isEqualTo("revoked");
+    }
+  }
+
+  @Test
+  void aRevokedPartFailsWhereNoRuleOfThePresentOnesFits() {
+    String maker = OF_0_3_0.replaceAll("\\bbasis\\(([P+]),", "basis($1, $1,") + PIN;
+    assertThat(reasonsOfPin(maker)).isEmpty();
+    assertThat(reasonsOfPin(maker + REVOKED)).contains("revoked");
   }
 
   private static String drawPart(SplittableRandom random) {
