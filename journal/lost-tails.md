@@ -7,7 +7,7 @@ With no manifest, a file that is cut between two lines has the bytes of a true r
 ## The decision
 
 The reader tells the node how each file ends: its first and last rows, its number of rows, and whether a count vouches for it. The node keeps those as a statement in `imported`, so they are replicated, and need no new rules.
-A file is refused if it begins as the last did, is shorter, has lost the line with which that ended, and has no new line. In an indented bill, the lines that the last is inside count too.
+A file is refused if it has lost the line with which the last ended, and has fewer rows than that had, besides its new lines. In an indented bill, the lines that the last is inside count too.
 
 | option | outcome |
 |---|---|
@@ -34,6 +34,12 @@ A cut inside the last row needs nothing kept: the file has no last line break, a
 A line that is deleted is the last once in as many times as the file has lines, which is 120 or more here. A bill of five lines will need the flag more often.
 The 26 are the price of [refusing rows that nothing reads](unread-rows.md). Release 0.4.0 refused such a row only when it was renewed. A part that has gone can't be told from one with a new number, whose declaration `*` would replace.
 
+## New lines say nothing of the end
+
+At first any new line, or another first one, let a file pass ([B3512](bugs/B3512-cut-file-with-a-new-line-passes.md)). That took the guard away on most nights, for a coincidence: a last line is deleted as often on those as on any other.
+Now a new line counts only as the last, where it may have replaced the lost one, or if a sub-assembly still has the lost line's part. That is the guide's second night, which follows 0.4.0's manual and must go on working. The first row only tells which of several files follows one that is gone.
+`MonthOfNightsTest` still has 0 of 360 nights refused for a lost last line. An honest deletion of the very last line now needs the flag on a night with new lines too.
+
 ## What is left
 
-A cut on a night when the file also has a new line, or begins with another, still needs a manifest. So does one that takes only lines which a node of 0.4.0 added, since that keeps no ends.
+[B3841](bugs/B3841-file-cut-after-a-new-line-passes.md) still needs a manifest. So does a cut that takes only lines which a node of 0.4.0 added, since that keeps no ends.

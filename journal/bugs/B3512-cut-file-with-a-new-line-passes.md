@@ -1,16 +1,19 @@
 # B3512: a file of bills that is cut short on a night when it also gains a line is taken
 
-- Status: open
+- Status: mended
 - Promises: P210, P158
-- Tests: none
-- Kind: false-pass
-- Symptom: With no manifest, a file of bills that is cut between two lines is taken for a revision if it also has a new line, or begins with another. The product that lost its lines can then pass.
-- Workaround: Have the export write a manifest or a closing line.
+- Tests: CutFilesTest, files/cut_file_gains_a_line.py
 
 ## How it showed
 
 It is what the fix of [B610](B610-export-cut-short.md) leaves. It has no case of its own.
 
-## What was tried
+## Cause
 
-Two wider rules were built, and both refused honest files: see [the design](../lost-tails.md). Such a file has the same bytes as a true revision, so we know no fix short of demanding a count from every export.
+`LostTailCheck` took any new line, or another first one, as a sign that the file was whole. Neither says anything of its end, and a busy member has new lines on most nights.
+
+## Fix
+
+A file that has lost the last one's last line is refused wherever its new lines are, unless it ends with one, or that part is still in a sub-assembly. [The design](../lost-tails.md) has the reasons and the cost. What is left is [B3841](B3841-file-cut-after-a-new-line-passes.md).
+
+`CutFilesTest` adds lines at random places, and cuts after each old one. It failed without the fix. Two of its "ordinary changes" were such cuts, and now need the flag.

@@ -24,9 +24,10 @@ import org.peerlog.supply.feed.FileEnd;
 import org.peerlog.supply.feed.SectionOptions;
 
 /**
- * Unless removals are allowed, refuses a file of bills that begins as the last did, but is shorter,
- * lacks the line with which that ended, and has no new one. A true deletion is seldom at the very
- * end, and a cut always is. The node keeps each {@link FileEnd} with the {@link Provenance}.
+ * Unless removals are allowed, refuses a file of bills that lacks the line with which the last one
+ * ended, and has no new line in its place. A true deletion is seldom at the very end, and a cut
+ * always is, whatever else changes that night. The node keeps each {@link FileEnd} with the {@link
+ * Provenance}.
  */
 final class LostTailCheck implements GateCheck {
   private static final int KEY = 3;
@@ -111,16 +112,15 @@ final class LostTailCheck implements GateCheck {
         files.get(words[0]) instanceof Upload same ? List.of(same) : files.values();
     for (Upload file : heirs) {
       if (!file.end.isVouchedFor()
-          && file.end.count() < FileEnd.countIn(words[2])
-          && (file.end.start().isEmpty() || file.end.start().equals(words[1]))
+          && (heirs.size() == 1 || file.end.start().isEmpty() || file.end.start().equals(words[1]))
           && heirs.stream().noneMatch(each -> line.equals(each.lastLine()))
           && isLost(write, line, file.isSummed)
-          && !hasANewLine(write, file)) {
+          && mayBeCut(write, file, line, FileEnd.countIn(words[2]))) {
         notes.needs("allow_removals");
         notes.problem(
             file.origin,
-            ("it lacks the line with which the last file ended, of %s in %s, and has no new"
-                    + " one; it may have been cut short. A manifest or a closing line would vouch"
+            ("it lacks the line with which the last file ended, of %s in %s, and has none in its"
+                    + " place; it may have been cut short. A manifest or a closing line would vouch"
                     + " for it (docs/loading.md)")
                 .formatted(write.quote(line.get(1)), write.quote(line.get(0))));
         return true;
@@ -145,17 +145,47 @@ final class LostTailCheck implements GateCheck {
     return !isRetired;
   }
 
-  private static boolean hasANewLine(Proposal write, Upload file) {
+  /**
+   * Not if it has all the last file's rows, of which the mapping now leaves one out. Nor if it is a
+   * revision that ends with a new line, or whose assembly still has the lost line's part.
+   */
+  private static boolean mayBeCut(Proposal write, Upload file, List<String> lost, long lastCount) {
+    long newLines = countNewLines(write, file);
+    boolean endsAnew = file.lastLine() instanceof List<String> last && isNew(write, last);
+    return file.end.count() - newLines < lastCount
+        && (newLines == 0 || !(endsAnew || isStillInside(write, lost)));
+  }
+
+  private static long countNewLines(Proposal write, Upload file) {
     List<Section> sections = write.request.sections();
     String source = sections.get(file.origin.section()).source();
+    long count = 0;
     for (RowCursor added = write.staged.added(BOM); added.next(); ) {
       if (added.origin() instanceof Origin origin
           && sections.get(origin.section()).source().equals(source)
-          && find(write.before, FileEnd.fieldsOf(added.row())) == null) {
-        return true;
+          && isNew(write, FileEnd.fieldsOf(added.row()))) {
+        count++;
       }
     }
-    return false;
+    return count;
+  }
+
+  private static boolean isNew(Proposal write, List<String> line) {
+    return find(write.before, line) == null;
+  }
+
+  /** Whether a sub-assembly of the line's assembly has its part, from the same supplier. */
+  private static boolean isStillInside(Proposal write, List<String> line) {
+    Value supplier = Value.of(line.get(2));
+    Value self = write.request.self();
+    return write.after.has(
+        BOM,
+        1,
+        Value.of(line.get(1)),
+        use ->
+            use[2].equals(supplier)
+                && find(write.after, List.of(line.getFirst(), use[0].toString(), self.toString()))
+                    != null);
   }
 
   private static @Nullable StagedRow find(PeerState peer, List<String> line) {

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.cli.feed.Workshop.BOM;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 
 /** A file of bills that was cut anywhere is refused, and ordinary deletions are not. */
 class CutFilesTest {
@@ -44,6 +48,38 @@ class CutFilesTest {
     assertThat(acme.file("bom.csv", BOM + START).refusal("sync")).contains("of LATCH in DOOR");
   }
 
+  /** Tonight's whole file has new lines anywhere, and may begin with another. */
+  @Test
+  void aCutAfterAnOldLineIsRefusedWhateverElseHasChanged() throws IOException {
+    var random = new Random(1);
+    for (int night = 0; night < 12; night++) {
+      List<String> lines = new ArrayList<>(WHOLE.lines().skip(1).toList());
+      if (random.nextBoolean()) {
+        Collections.swap(lines, 0, 1);
+      }
+      for (int added = random.nextInt(1, 4); added > 0; added--) {
+        String assembly = random.nextBoolean() ? "DOOR" : "HINGE";
+        lines.add(random.nextInt(lines.size()), assembly + ",BOLT-" + added + ",rivet-co,1");
+      }
+      String file = BOM;
+      for (String line : lines) {
+        file += line + "\n";
+        if (!line.contains("BOLT")) {
+          assertThat(acme.file("bom.csv", file).run("sync", "--dry-run").code())
+              .as(file)
+              .isEqualTo(file.endsWith(PIN) ? 0 : 2);
+        }
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "B3841", cause = "it has the bytes of a file whose last line was replaced")
+  void aCutAfterANewLineIsRefused() throws IOException {
+    String cut = BOM + START + LATCH + "DOOR,BOLT,rivet-co,1\n";
+    assertThat(acme.file("bom.csv", cut).run("sync", "--dry-run").code()).isEqualTo(2);
+  }
+
   @Test
   void anIndentedFileMayNotLoseARepeatedSubAssembly() throws IOException {
     String map = "bom { columns.level = Level, repeated = sum }";
@@ -69,9 +105,8 @@ class CutFilesTest {
       strings = {
         START + PIN,
         START + LATCH + "DOOR,BOLT,rivet-co,1\n",
-        "DOOR,BOLT,rivet-co,1\n" + START + LATCH,
         PIN + START + LATCH,
-        "HINGE,00417,acme,4\nHINGE,BOLT,rivet-co,1\nDOOR,HINGE,acme,2\n",
+        "HINGE,PIN,rivet-co,60\n" + START + LATCH,
         START + LATCH + "DOOR,PIN,rivet-co,12\n",
         START + LATCH + "DOOR,PIN,rivet-co,60"
       })
