@@ -1,11 +1,8 @@
-# B3518: a list of values can be taken for one name, and a name for a list
+# B3518: a list of values is taken for one name, and the screen passes
 
-- Status: open
+- Status: mended
 - Promises: P246, P248
-- Tests: none
-- Kind: false-pass
-- Symptom: A restricted value such as `DE, USA, CN` is stored as one, matches nothing, and the screen passes. One name such as `XYZ, LLC` or `Sn63/Pb37` is refused as several.
-- Workaround: Give each value a row. Load such a name with `--skip-check names`.
+- Tests: ListedValuesTest, forms/list_in_one_value_passes_a_screen.py
 
 ## How it showed
 
@@ -15,6 +12,15 @@ An independent reading of the fix of [B3541](B3541-company-name-is-taken-for-a-l
 
 `LotNames.beginsAndEndsAlike` goes by the shapes of the first, second and last words.
 
-## A possible fix
+## Fix
 
-Stop guessing: refuse every value with a comma that is followed by a space, unless the table already has it, and name both readings.
+The screen no longer depends on that guess. `Restrictions` reads a value with a separator both whole and by its items, in a list and in a declaration, so it also finds what a supplier stored under 0.4.0 or with `--skip-check`. The row's note names the listed value.
+
+| option | why not |
+|---|---|
+| Refuse each value with a comma and a space | That is B3541 again: lists of firms and substances are full of them |
+| More shapes | It only moves the line, and does nothing for stored values |
+| Compare items with items too | Every two firms that end in `Ltd` would match |
+
+It costs a finding where a name's piece is itself a value, as with `Congo` and `Congo, Democratic Republic of the`. No query changes. `ListedValuesTest` draws lists for either side, and failed without the fix.
+Two lists still match only as wholes, so the check of shapes stays, and still refuses `XYZ, LLC`. That is [B3842](B3842-two-lists-of-values-do-not-match.md).

@@ -3,10 +3,8 @@ package org.peerlog.supply.trace;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -21,6 +19,7 @@ import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.rules.TraceRules;
 import org.peerlog.supply.trace.LotGraph.Label;
 import org.peerlog.supply.trace.LotGraph.Node;
+import org.peerlog.supply.trace.Restrictions.Restriction;
 
 /**
  * The form {@code screen}: a row for each finding, with its products. The makers are asked for
@@ -40,10 +39,14 @@ public final class Screen extends Trace {
    * @param key its number among the {@link #values}
    */
   private record Declaration(
-      int number, Value maker, Value given, Value value, Value until, Value folded, int key) {}
-
-  /** As {@code restricts} has it. */
-  private record Restriction(Value topic, Value value, Value list) {}
+      int number,
+      Value maker,
+      Value given,
+      Value value,
+      Value until,
+      Value folded,
+      int key,
+      List<Restriction> listed) {}
 
   private final Value topic;
   private final Date today;
@@ -52,9 +55,7 @@ public final class Screen extends Trace {
   private final IntLists declarationsOf;
   private final @Nullable Declaration[] decoded = new Declaration[DECODED];
 
-  /** By a value's folded key. */
-  private final Map<Value, List<Restriction>> lists = new HashMap<>();
-
+  private final Restrictions lists;
   private final DeclaredValues values;
 
   /**
@@ -73,6 +74,7 @@ public final class Screen extends Trace {
     this.lister = lister;
     declarations = new RowSet(memory);
     declarationsOf = new IntLists(memory);
+    lists = new Restrictions(memory);
     values = new DeclaredValues(memory);
   }
 
@@ -119,9 +121,7 @@ public final class Screen extends Trace {
     Value[] cells = row.values();
     if (folded(cells[0]).equals(folded(topic))) {
       memory.reserve(OBJECT_BYTES + 3L * row.length());
-      lists
-          .computeIfAbsent(folded(cells[1]), _ -> new ArrayList<>(1))
-          .add(new Restriction(cells[0], cells[1], cells[2]));
+      lists.add(new Restriction(cells[0], cells[1], cells[2], folded(cells[1])));
     }
   }
 
@@ -142,10 +142,16 @@ public final class Screen extends Trace {
         values.countBought(each.key, node.part(), maker);
       }
       values.noteSpelling(each.key, each.value);
-      for (Restriction listed : lists.getOrDefault(each.folded, List.of())) {
-        List<Value> rest = List.of(each.folded, listed.list);
+      for (Restriction listed : each.listed) {
+        List<Value> rest = List.of(each.folded, listed.list());
+        Text note =
+            listed.key().equals(each.folded)
+                ? BLANK
+                : Value.of(
+                    "the list has \"%.200s\", and one of the two may be several values"
+                        .formatted(listed.value()));
         findings.addCertain(
-            edge, new Finding.Key(node.part(), maker, RESTRICTED, rest), each.value, BLANK);
+            edge, new Finding.Key(node.part(), maker, RESTRICTED, rest), each.value, note);
       }
     }
     if (!holds && isRead) {
@@ -174,7 +180,9 @@ public final class Screen extends Trace {
     }
     Value[] row = declarations.row(number).values(4);
     Value key = folded(row[2]);
-    var made = new Declaration(number, row[0], row[1], row[2], row[3], key, values.numberOf(key));
+    var made =
+        new Declaration(
+            number, row[0], row[1], row[2], row[3], key, values.numberOf(key), lists.matching(key));
     decoded[number % DECODED] = made;
     return made;
   }
@@ -251,13 +259,14 @@ public final class Screen extends Trace {
     body.add(
         atom("form__declaration", node, topic, maker, shown.given, shown.value, shown.until) + ")");
     body.add(
-        lists.getOrDefault(shown.folded, List.of()).stream()
-            .filter(each -> each.list.equals(rest.get(1)))
+        shown.listed.stream()
+            .filter(each -> each.list().equals(rest.get(1)))
             .map(
                 each ->
                     "restricts(%s, %s, %s)"
-                        .formatted(constant(each.topic), constant(each.value), constant(each.list)))
-            .min(Comparator.naturalOrder())
+                        .formatted(
+                            constant(each.topic()), constant(each.value()), constant(each.list())))
+            .findFirst()
             .orElseThrow());
   }
 }
