@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.peerlog.KnownBug;
 
 /** The form `products` gives each product its own result, whatever other products wait for. */
 class ProductsTest {
@@ -45,6 +46,23 @@ class ProductsTest {
     var forms = new Forms(BUYER, PINS + asks, NUTS, ".export recall. recall(pin).");
     assertThat(results(silencing(forms, Set.of("d"))))
         .containsExactly("cart|unknown|0|d", "door|pass|0|", "jet|fail|1|");
+  }
+
+  @Test
+  void aProductWaitsForACertifierThatIsAnotherProductsSupplier() {
+    String asks = "status(pin, recalled) :- recall@c(pin). status(bad, held) :- recall@d(bad).";
+    String recalls = ".export recall. recall(pin).";
+    var forms = new Forms(BUYER, PINS + asks, NUTS + recalls, recalls);
+    assertThat(results(silencing(forms, Set.of("c", "d"))).getFirst())
+        .startsWith("cart|unknown|0|c");
+  }
+
+  @Test
+  @KnownBug(id = "B3232", cause = "a failed call does not say which peer it lacks")
+  void aProductThatWaitsForItsCertifierNamesNoOtherPeer() {
+    String asks = "status(pin, recalled) :- recall@d(pin).";
+    var forms = new Forms(BUYER, PINS + asks, NUTS, ".export recall. recall(pin).");
+    assertThat(results(silencing(forms, Set.of("c", "d")))).contains("cart|unknown|0|d");
   }
 
   @Test
