@@ -1,11 +1,8 @@
 # B3471: a waiver passes a spare whose second supplier has joined
 
-- Status: open
+- Status: mended
 - Promises: P138, P338
-- Tests: EveryReasonTest
-- Kind: false-pass
-- Symptom: If you buy one number from two suppliers in `outside`, and only the later in the alphabet has joined, a waiver still accepts that part when it is audited by itself. Each assembly that has it from the member fails.
-- Workaround: Take a supplier out of `outside` once it has joined.
+- Tests: EveryReasonTest, forms/waiver_accepts_a_spare_whose_second_supplier_has_joined.py
 
 ## How it showed
 
@@ -15,3 +12,10 @@ Mending B3015 left it. No line of the spare's own audit names a supplier, and it
 
 - A row of evidence for each supplier would tell every member whom else the buyer buys that number from, with no install that says so.
 - The origin could ask its own peer through a new derived relation. That call fails wherever the peer's other copy still runs 0.4.0, so every audit would be incomplete during an upgrade. It is the fix once 0.4.0 is no longer supported.
+
+## Fix
+
+The origin asks its own copy. `JoinedSuppliers` evaluates `bom` and `outside` there, with the member's own rules, at the verdict's version. `OriginFacts` opens that version, for this and for `StoredWaivers`.
+It does so only for a part of the origin's own that is said to be bought outside, where no line names the supplier. The query is unchanged, so no audit has another frame or row. If the copy can't read that version, the answer is incomplete. A rule of `outside` that asks another peer counts as having no answer.
+
+`EveryReasonTest` draws a spare's suppliers at random, and failed without the fix. A customer of the spare can't read the seller's copy: that is [B3840](B3840-customer-waives-a-spare-whose-second-supplier-has-joined.md).

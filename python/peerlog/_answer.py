@@ -19,7 +19,7 @@ class Missing(NamedTuple):
 
 @dataclass(frozen=True)
 class Answer:
-    """Rows and their verdict. To get it again, give `versions` as `as_of`, with `epochs` and `today`."""
+    """Rows and their verdict. To get it again, give `versions` as `as_of`, with `epochs`, `admitted` and `today`."""
 
     columns: list[str]
     rows: list[tuple[Value, ...]] = field(repr=False)
@@ -33,6 +33,7 @@ class Answer:
     written_at: dict[str, datetime] = field(default_factory=dict, repr=False)  # In a form: each member's last write.
     epochs: dict[str, str] = field(default_factory=dict, repr=False)  # They tell apart two states with one version.
     values: dict[str, int] = field(default_factory=dict)  # In a screen: by declared value, how many parts have it.
+    admitted: int | None = field(default=None, repr=False)  # In a form: names the members among which it was judged.
 
     @property
     def passed(self) -> bool:
@@ -72,6 +73,7 @@ def read_answer(document: dict[str, Any]) -> Answer:
         findings=document.get("findings"),
         today=date.fromisoformat(document["today"]),
         versions=document["versions"],
+        admitted=document.get("admitted"),
         epochs=document.get("epochs", {}),
         values=document.get("values", {}),
         stats=document["stats"],

@@ -16,6 +16,7 @@ class AskOptions(TypedDict, total=False):
     today: date | str
     as_of: Mapping[str, int]
     epochs: Mapping[str, str]
+    admitted: int | None
     fresh: bool
     allow_incomplete: bool
 
@@ -98,12 +99,15 @@ class Peer:
         today: date | str | None = None,
         as_of: Mapping[str, int] | None = None,
         epochs: Mapping[str, str] | None = None,
+        admitted: int | None = None,
         fresh: bool = False,
         allow_incomplete: bool = False,
     ) -> Answer:
         question |= {"as_of": as_of or {}}
         if epochs:
             question["epochs"] = epochs
+        if admitted is not None:
+            question["admitted"] = admitted
         if fresh:
             question["fresh"] = Json("true")
         if today is not None:

@@ -6,6 +6,7 @@ No peer is written in between. In the control, the newcomer has another name.
 import json
 
 from _audits import CONTROL, FOREVER, ask, certificates, conclude, each, members
+from cluster import Refused
 from common import eventually, peerlog
 
 
@@ -36,6 +37,10 @@ def admit(cluster, name):
         raise RuntimeError("the node has not heard of the newcomer")
 
 
+def repeating(request, verdict):
+    return request | {"as_of": verdict["versions"]} | {k: verdict[k] for k in ("epochs", "admitted") if k in verdict}
+
+
 def case():
     with members("acme", "forge") as cluster:
         cluster.write(
@@ -55,7 +60,7 @@ def case():
         request = {"form": "upstream", "parameters": {"part": "WING"}}
         first = ask(cluster, "acme", request)
         admit(cluster, "nutco" if CONTROL else "boltco")
-        again = ask(cluster, "acme", request | {"as_of": first["versions"], "epochs": first["epochs"]})
+        again = ask(cluster, "acme", repeating(request, first))
         verified = peerlog("verify", record, *at, must=False)
         wrong = []
         if again["status"] == "complete" and sorted(map(str, again["cells"])) != sorted(map(str, first["cells"])):
@@ -66,11 +71,24 @@ def case():
             wrong.append(f"verify calls the honest record false: {verified.stdout} {verified.stderr}")
         # An audit from after the joining has the same versions of its peers, and must be repeatable too.
         later = ask(cluster, "acme", request)
-        repeated = ask(cluster, "acme", request | {"as_of": later["versions"], "epochs": later["epochs"]})
+        repeated = ask(cluster, "acme", repeating(request, later))
         if [later["findings"], repeated["findings"]] != [0 if CONTROL else 1] * 2:
             wrong.append(
                 f"after the joining the audit has {later['findings']} findings, and its repetition {repeated['findings']}"
             )
+        # The versions alone never unmake a member, and no node signs for members of the asker's choice.
+        if ask(cluster, "acme", request | {"as_of": first["versions"]})["findings"] != later["findings"]:
+            wrong.append("the versions alone make the newcomer a non-member")
+        if "admitted" in first:
+            earlier = repeating(request, first)
+            for more in ({"sign": True}, {"as_of": {}, "epochs": {}}, {"admitted": later["admitted"] + 1}):
+                try:
+                    ask(cluster, "acme", earlier | more)
+                    wrong.append(f"`admitted` is taken with {more}")
+                except Refused as refusal:
+                    wrong += [str(refusal)] * ("admitted" not in refusal.error["message"])
+        if not CONTROL and "members have joined since" not in verified.stdout:
+            wrong.append(f"verify does not tell of the newcomer: {verified.stdout}")
         peerlog("audit", "WING", "--record", cluster.folder / "later.json", *at, must=False)
         cluster.down()
         cluster.up()

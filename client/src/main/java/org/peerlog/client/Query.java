@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions pins these peers to past versions; the others use their latest
  * @param epochs those that some of these versions must have; see {@link Verdict#epochs}
  * @param notBefore a peer in {@code versions} that served a later one by its time here uses that
+ * @param admitted an earlier verdict's, so that a form takes no later member for one; or null
  * @param today the value of {@code today} in all rules; null for the peer's date in UTC
  * @param fresh uses nothing that the node has kept from earlier queries
  * @param profile asks for the work done at each peer, in the verdict
@@ -30,6 +31,7 @@ public record Query(
     Map<String, Long> versions,
     Map<String, String> epochs,
     Map<String, Instant> notBefore,
+    @Nullable Long admitted,
     @Nullable LocalDate today,
     boolean fresh,
     boolean profile,
@@ -53,6 +55,7 @@ public record Query(
         Map.of(),
         Map.of(),
         null,
+        null,
         false,
         false,
         false);
@@ -69,6 +72,7 @@ public record Query(
         Map.of(),
         Map.of(),
         null,
+        null,
         false,
         false,
         false);
@@ -83,12 +87,24 @@ public record Query(
     var all = new HashMap<>(parameters);
     all.putAll(values);
     return new Query(
-        text, form, all, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
+        text, form, all, deadline, versions, epochs, notBefore, admitted, today, fresh, profile,
+        sign);
   }
 
   public Query within(Duration deadline) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
+        text,
+        form,
+        parameters,
+        deadline,
+        versions,
+        epochs,
+        notBefore,
+        admitted,
+        today,
+        fresh,
+        profile,
+        sign);
   }
 
   public Query asOf(Map<String, Long> versions) {
@@ -97,17 +113,67 @@ public record Query(
 
   public Query asOf(Map<String, Long> versions, Map<String, String> epochs) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
+        text,
+        form,
+        parameters,
+        deadline,
+        versions,
+        epochs,
+        notBefore,
+        admitted,
+        today,
+        fresh,
+        profile,
+        sign);
   }
 
   public Query notBefore(Map<String, Instant> notBefore) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
+        text,
+        form,
+        parameters,
+        deadline,
+        versions,
+        epochs,
+        notBefore,
+        admitted,
+        today,
+        fresh,
+        profile,
+        sign);
+  }
+
+  /** See {@link Verdict#admitted}. A node of 0.4.0 refuses it unless it is null. */
+  public Query among(@Nullable Long admitted) {
+    return new Query(
+        text,
+        form,
+        parameters,
+        deadline,
+        versions,
+        epochs,
+        notBefore,
+        admitted,
+        today,
+        fresh,
+        profile,
+        sign);
   }
 
   public Query on(@Nullable LocalDate today) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
+        text,
+        form,
+        parameters,
+        deadline,
+        versions,
+        epochs,
+        notBefore,
+        admitted,
+        today,
+        fresh,
+        profile,
+        sign);
   }
 
   /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
@@ -118,17 +184,50 @@ public record Query(
   /** A node of 0.3.0, which keeps nothing, refuses it if it is true. */
   public Query fresh(boolean fresh) {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, sign);
+        text,
+        form,
+        parameters,
+        deadline,
+        versions,
+        epochs,
+        notBefore,
+        admitted,
+        today,
+        fresh,
+        profile,
+        sign);
   }
 
   public Query profiled() {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, true, sign);
+        text,
+        form,
+        parameters,
+        deadline,
+        versions,
+        epochs,
+        notBefore,
+        admitted,
+        today,
+        fresh,
+        true,
+        sign);
   }
 
   public Query signed() {
     return new Query(
-        text, form, parameters, deadline, versions, epochs, notBefore, today, fresh, profile, true);
+        text,
+        form,
+        parameters,
+        deadline,
+        versions,
+        epochs,
+        notBefore,
+        admitted,
+        today,
+        fresh,
+        profile,
+        true);
   }
 
   /** The body of a request for it, which the caller may add to. */
@@ -149,6 +248,9 @@ public record Query(
       var millis = new HashMap<String, Long>();
       notBefore.forEach((peer, time) -> millis.put(peer, time.toEpochMilli()));
       body.put("not_before_ms", millis);
+    }
+    if (admitted != null) {
+      body.put("admitted", admitted);
     }
     if (today != null) {
       body.put("today", today.toString());

@@ -49,6 +49,14 @@ public record Verdict(
     return Collections.unmodifiableMap(epochs);
   }
 
+  /**
+   * For a form: names the members among which it was judged, and rises when one joins. Null from a
+   * node of 0.4.0.
+   */
+  public @Nullable Long admitted() {
+    return json.has("admitted") ? json.path("admitted").asLong() : null;
+  }
+
   /** The value that {@code today} had at every peer. Null from a node that predates dates. */
   public @Nullable LocalDate today() {
     return json.has("today") ? LocalDate.parse(json.path("today").asText()) : null;

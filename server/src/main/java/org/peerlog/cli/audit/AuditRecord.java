@@ -135,6 +135,16 @@ public record AuditRecord(
     return askedAfresh().asOf(versions, epochs).on(today);
   }
 
+  /** The record's own {@code admitted}, if members have joined between it and that verdict. */
+  @Nullable Long admittedBefore(Verdict later) {
+    return signature != null
+            && checkSignature().admitted() instanceof Long then
+            && later.admitted() instanceof Long now
+            && then < now
+        ? then
+        : null;
+  }
+
   /** The same question, about the latest versions and the day on which it is asked. */
   Query askedAfresh() {
     return (form == null ? Query.of(query) : Query.ofForm(form)).with(parameters);

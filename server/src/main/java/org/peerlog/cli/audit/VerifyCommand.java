@@ -102,8 +102,16 @@ public final class VerifyCommand implements Callable<Integer> {
         new Source("query", record.query())
             .send(_ -> record.comparable(Verdicts.await(peer, query)));
     Finding finding = Finding.of(record, answer);
+    Long admitted =
+        finding.difference().isEmpty()
+            ? null
+            : record.admittedBefore(Verdicts.require(answer.outcome()));
+    if (admitted != null) {
+      answer = record.comparable(Verdicts.await(peer, query.among(admitted)));
+      finding = Finding.of(record, answer);
+    }
     if (finding.exitCode() == Exit.OK) {
-      Query dated = record.repetitionAtItsDate().within(deadline);
+      Query dated = record.repetitionAtItsDate().among(admitted).within(deadline);
       finding =
           finding.checkDate(record, record.comparable(Verdicts.await(peer, dated)), Instant.now());
     }
@@ -114,6 +122,11 @@ public final class VerifyCommand implements Callable<Integer> {
             + record.warningOfVersions()
             + signer.warnings());
     if (finding.exitCode() == Exit.OK) {
+      if (admitted != null) {
+        Screen.say(
+            "WARNING: members have joined since, by the signer's word, and the same versions now"
+                + " give other rows.");
+      }
       warnIfDatedEarly(peer, record, Verdicts.require(answer.outcome()).versions());
       Query latest = record.askedAfresh().within(deadline);
       if (!warnIfOutdated(peer, latest.on(record.today()), record, "")) {

@@ -39,6 +39,7 @@ import org.peerlog.peer.trust.TrustException;
  * @param asker the name of the token or the person that asked
  * @param authorities the text of the {@link AuthorityChain} at the time
  * @param epochs of the record's versions, by peer; empty from a node of release 0.3.0
+ * @param admitted the verdict's, for a form; null from a node of release 0.4.0 or earlier
  * @param values of a screen: by declared value, how many parts have it
  * @param showsPlacement false if the signer stood by, and nothing here shows that it held the peer
  */
@@ -48,6 +49,7 @@ public record RecordSignature(
     String asker,
     String authorities,
     Map<String, String> epochs,
+    @Nullable Long admitted,
     Map<String, Long> values,
     boolean showsPlacement) {
   private static final JOSEObjectType TYPE = new JOSEObjectType("peerlog-record+jws");
@@ -68,6 +70,7 @@ public record RecordSignature(
         RecordHead head,
         RowHashes rows,
         Map<String, String> epochs,
+        @Nullable Integer admitted,
         Map<String, Long> values,
         String asker) {
       Map<String, Object> claims = new LinkedHashMap<>();
@@ -75,6 +78,9 @@ public record RecordSignature(
       claims.put("sub", asker);
       claims.put("content", head.contentHash(rows));
       claims.put("epochs", epochs);
+      if (admitted != null) {
+        claims.put("admitted", admitted);
+      }
       if (!values.isEmpty()) {
         claims.put("values", values);
       }
@@ -129,6 +135,7 @@ public record RecordSignature(
           String.valueOf(claims.get("sub")),
           String.valueOf(claims.get("authorities")),
           byName(claims.get("epochs"), String::valueOf),
+          claims.get("admitted") instanceof Number count ? count.longValue() : null,
           byName(claims.get("values"), parts -> parts instanceof Number n ? n.longValue() : 0L),
           wasPlaced(head.peer(), chain.getFirst(), claims.get("placement")));
     } catch (ParseException | JOSEException e) {

@@ -6,9 +6,11 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
+import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.store.UnreadableException;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
@@ -73,6 +75,23 @@ public interface Form {
         : null;
   }
 
+  /**
+   * Names the members among which it is judged. The directory numbers peers in the order of their
+   * admission, and never reuses a number, so this means the same at every node.
+   */
+  default int admitted() {
+    return saved().members().peerIdLimit();
+  }
+
+  /**
+   * This form as it was judged when it had that {@link #admitted}.
+   *
+   * @throws IllegalArgumentException if that is more than it has now
+   */
+  default Form amongFirst(long admitted) {
+    return FormKinds.of(saved().amongFirst(admitted));
+  }
+
   /** Whether waivers count in its answer. */
   default boolean isJudged() {
     return saved().has("judge") && !(this instanceof PlainForm);
@@ -83,8 +102,22 @@ public interface Form {
    *
    * @param waivers null if its query is to fetch them
    */
-  default Form with(@Nullable StoredWaivers waivers) {
-    return FormKinds.of(saved().with(waivers));
+  default Form with(OriginFacts facts, @Nullable StoredWaivers waivers) {
+    return FormKinds.of(saved().with(facts, waivers));
+  }
+
+  /**
+   * Has its summaries read the asked peer at that verdict's version.
+   *
+   * @throws UnreadableException if its stored waivers can't be read there
+   */
+  default void follow(Verdict verdict) {
+    if (saved().originFacts() instanceof OriginFacts facts) {
+      facts.follow(verdict);
+    }
+    if (saved().storedWaivers() instanceof StoredWaivers waivers && waivers.isUsed()) {
+      waivers.open();
+    }
   }
 
   /** What the engine is asked at a peer with the standard rules. */

@@ -10,6 +10,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -60,6 +62,7 @@ final class Judgement {
 
   private int product = -1;
   private BillFaults billFaults;
+  private Function<Value, Optional<Value>> joinedSupplierOf = _ -> Optional.empty();
 
   /** Why each peer that is missing from the verdict could not be read. */
   private final Map<Value, String> reasons = new HashMap<>();
@@ -91,6 +94,7 @@ final class Judgement {
   static Judgement of(
       SavedQuery saved, EvidenceQuery query, Text origin, Date today, MemoryAccount memory) {
     var judgement = new Judgement(query, origin, today, saved.isMember(), memory);
+    judgement.joinedSupplierOf = new JoinedSuppliers(saved, today, memory)::of;
     if (saved.storedWaivers() instanceof StoredWaivers stored) {
       judgement.dossiers.waivers.readFrom(stored, today, memory);
     }
@@ -359,15 +363,18 @@ final class Judgement {
 
   /**
    * A member that the part's maker buys it from and lists in {@code outside}. Where no line names a
-   * supplier, as for a spare, the maker's evidence does.
+   * supplier, as for a spare, the maker's evidence names some, and the origin knows its own.
    */
   private @Nullable Value unaskedMember(int part, Bills.Supply supply) {
     if (supply.nonMember() instanceof Value supplier) {
       return isMember(supplier) ? supplier : null;
     }
-    return evidence.of(part).stream()
-        .flatMap(row -> Stream.ofNullable(row.supplier()))
-        .filter(isMember)
+    List<Evidence> all = evidence.of(part);
+    boolean isOwnPurchase =
+        all.stream().anyMatch(Evidence::saysBoughtOutside) && parts.makerOf(part).equals(origin);
+    return Stream.concat(
+            all.stream().flatMap(row -> Stream.ofNullable(row.supplier())).filter(isMember),
+            isOwnPurchase ? joinedSupplierOf.apply(parts.nameOf(part)).stream() : Stream.empty())
         .min(Value::compareTo)
         .orElse(null);
   }

@@ -32,11 +32,13 @@ public final class SavedQuery {
   private static final Pattern SUFFIX = Pattern.compile("\\.(query|edges|findings)$");
   private static final Pattern AROUND_BODY = Pattern.compile("(?md)^\\?-|\\.\\z");
 
+  private final JsonNode savedQueries;
   private final String name;
   private final JsonNode fields;
   private final Map<String, Value> values;
   private final Directory members;
   private final MemberNames isMember;
+  private final @Nullable OriginFacts originFacts;
   private final @Nullable StoredWaivers storedWaivers;
 
   /** The name of its first text parameter, if it has one. */
@@ -46,10 +48,12 @@ public final class SavedQuery {
   private final Map<Integer, String> shapes;
 
   SavedQuery(JsonNode savedQueries, String name, Map<String, Value> values, Directory members) {
+    this.savedQueries = savedQueries;
     this.name = name;
     this.values = values;
     this.members = members;
     isMember = new MemberNames(members);
+    originFacts = null;
     storedWaivers = null;
     shapes = new ConcurrentHashMap<>();
     String id = SUFFIX.matcher(name).replaceFirst("");
@@ -78,9 +82,14 @@ public final class SavedQuery {
   }
 
   private SavedQuery(
-      SavedQuery like, Map<String, Value> values, @Nullable StoredWaivers storedWaivers) {
+      SavedQuery like,
+      Map<String, Value> values,
+      @Nullable OriginFacts originFacts,
+      @Nullable StoredWaivers storedWaivers) {
+    this.originFacts = originFacts;
     this.storedWaivers = storedWaivers;
     this.values = values;
+    savedQueries = like.savedQueries;
     name = like.name;
     fields = like.fields;
     members = like.members;
@@ -99,11 +108,26 @@ public final class SavedQuery {
         return null;
       }
     }
-    return new SavedQuery(this, others, null);
+    return new SavedQuery(this, others, null, null);
   }
 
-  SavedQuery with(@Nullable StoredWaivers waivers) {
-    return new SavedQuery(this, values, waivers);
+  SavedQuery amongFirst(long admitted) {
+    if (admitted > members.peerIdLimit()) {
+      throw invalid(
+          "can't be asked with `admitted` at %d: this node has not heard of the last of those members, or it has left"
+              .formatted(admitted));
+    }
+    return new SavedQuery(
+        savedQueries, name, values, members.without(peer -> peer.id() >= admitted));
+  }
+
+  SavedQuery with(OriginFacts facts, @Nullable StoredWaivers waivers) {
+    return new SavedQuery(this, values, facts, waivers);
+  }
+
+  /** Null until the form is given to one answer. */
+  @Nullable OriginFacts originFacts() {
+    return originFacts;
   }
 
   @Nullable StoredWaivers storedWaivers() {
@@ -135,6 +159,10 @@ public final class SavedQuery {
 
   boolean gives(String parameter) {
     return values.containsKey(parameter);
+  }
+
+  Directory members() {
+    return members;
   }
 
   MemberNames isMember() {

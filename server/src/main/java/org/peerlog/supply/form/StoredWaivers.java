@@ -7,12 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.store.Page;
-import org.peerlog.datalog.store.Reading;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.UnreadableException;
 import org.peerlog.datalog.store.entry.FactRows;
@@ -34,27 +32,25 @@ public final class StoredWaivers {
   private static final int FEW = 250;
   private static final int UNTIL = 4;
 
-  private final LongFunction<Reading> copy;
-  private final Snapshot asked;
+  private final OriginFacts origin;
   private final AtomicBoolean hasMany;
   private final boolean isUsed;
   private volatile @Nullable Snapshot facts;
 
-  private StoredWaivers(Snapshot asked, AtomicBoolean hasMany, LongFunction<Reading> copy) {
+  private StoredWaivers(OriginFacts origin, AtomicBoolean hasMany) {
     this.hasMany = hasMany;
     this.isUsed = hasMany.get();
-    this.asked = asked;
-    this.copy = copy;
+    this.origin = origin;
   }
 
   /**
    * Null if the peer has rules of its own for them. It does not read the disk.
    *
    * @param hasMany the peer's, which is set once a query has fetched many
-   * @param copy opens a version of the peer
    */
-  public static @Nullable StoredWaivers of(
-      Text peer, Snapshot asked, AtomicBoolean hasMany, LongFunction<Reading> copy) {
+  public static @Nullable StoredWaivers of(OriginFacts origin, AtomicBoolean hasMany) {
+    Text peer = origin.peer().name();
+    Snapshot asked = origin.asked();
     boolean isPlain =
         StandardRelease.showsJustStoredWaivers(asked.program())
             && asked
@@ -64,7 +60,7 @@ public final class StoredWaivers {
                 .currentProgram()
                 .modes("waived", Waivers.columnsIn(asked.program()))
                 .accept(_ -> false);
-    return isPlain ? new StoredWaivers(asked, hasMany, copy) : null;
+    return isPlain ? new StoredWaivers(origin, hasMany) : null;
   }
 
   /** If not, the query fetches the waivers. */
@@ -86,22 +82,18 @@ public final class StoredWaivers {
   /**
    * Call it before any is read.
    *
-   * @param version of the peer in the verdict, or null if it has none
-   * @throws UnreadableException if this copy can't read that version's waivers
+   * @throws UnreadableException if this copy can't read them at the verdict's version
    */
-  void open(@Nullable Long version) {
-    if (version == null || version == asked.version()) {
-      facts = asked;
-    } else if (copy.apply(version) instanceof Reading.Ready(Snapshot later)
-        && StandardRelease.showsJustStoredWaivers(later.program())) {
-      facts = later;
-    } else {
-      throw new UnreadableException("its waivers can't be read here at version " + version, null);
+  void open() {
+    Snapshot opened = origin.open();
+    if (!StandardRelease.showsJustStoredWaivers(opened.program())) {
+      throw origin.unreadable("waivers");
     }
+    facts = opened;
   }
 
   int columns() {
-    return Waivers.columnsIn(asked.program());
+    return Waivers.columnsIn(origin.asked().program());
   }
 
   /** Gives those that have not run out, as {@link Waivers} takes them. */

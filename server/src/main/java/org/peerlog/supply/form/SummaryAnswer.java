@@ -53,7 +53,7 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private final String origin;
   private final BooleanSupplier isLate;
   private volatile Queries.@Nullable Client client;
-  private @Nullable StoredWaivers storedWaivers;
+  private @Nullable Form asked;
   private Summary summary;
   private long takenBytes;
   private long parts;
@@ -211,9 +211,9 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
   }
 
-  /** Says that the summary is this form's, whose stored waivers it must open. */
+  /** Says that the summary is this form's, which must hear of the verdict. */
   public SummaryAnswer of(Form form) {
-    storedWaivers = form.saved().storedWaivers();
+    asked = form;
     return this;
   }
 
@@ -222,8 +222,8 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     long delivered = 0;
     var counts = new Counts();
     try {
-      if (storedWaivers != null && storedWaivers.isUsed()) {
-        storedWaivers.open(verdict.versions().get(origin));
+      if (asked != null) {
+        asked.follow(verdict);
       }
       if (verdict.isComplete() && takenBytes > SMALL_BYTES) {
         confirmed(); // So that the rows can leave while more are made.

@@ -6,6 +6,8 @@ import static org.peerlog.datalog.engine.Forms.assembly;
 import static org.peerlog.datalog.engine.Forms.made;
 import static org.peerlog.datalog.engine.Forms.raw;
 
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +16,11 @@ import org.peerlog.KnownBug;
 /** No reason hides another from a waiver. Today is 2027-01-04. */
 class EveryReasonTest {
   private static final String DOOR = assembly("door", "pin", "b");
+  private static final String SPARE =
+      """
+      outside("Alder"). bom(wing, pump, "Alder", 1). raw(pump). product(pump).
+      waiver(pump, a, why, who, 2030-01-01, "", "").
+      """;
 
   @ParameterizedTest
   @CsvSource(
@@ -57,15 +64,39 @@ class EveryReasonTest {
     assertThat(forms.ask("products").columns(0, 1)).containsExactly("pump|fail", "wing|fail");
   }
 
+  /** Any of five suppliers may sell the spare, and be listed in `outside`. Two have joined. */
   @Test
-  @KnownBug(id = "B3471", cause = "a spare's evidence names only its first supplier")
-  void norOneWhoseOtherSupplierIsNoMember() {
-    String buyer =
-        assembly("wing", "pump", "b")
-            + "outside(b). outside(alder). bom(wing, pump, alder, 1). raw(pump). product(pump)."
-            + "waiver(pump, a, why, who, 2030-01-01, \"\", \"\").";
-    var forms = new Forms(buyer, RULES + raw("pump"));
-    assertThat(forms.ask("upstream", "part", "pump").columns(6)).containsExactly("finding");
+  void aSpareIsAcceptedJustIfNoneOfItsSuppliersInOutsideHasJoined() {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 40; round++) {
+      var buyer =
+          new StringBuilder(RULES + made("wing") + SPARE + "outside(b). bom(wing, nut, b, 1).");
+      boolean hasJoined = false;
+      for (String supplier : List.of("b", "\"C\"", "c", "birch", "zinc")) {
+        boolean isOutside = !supplier.equals("c");
+        if (random.nextInt(3) == 0) {
+          buyer.append("bom(wing, pump, %s, 1).".formatted(supplier));
+          buyer.append(isOutside ? "outside(%s).".formatted(supplier) : "");
+          hasJoined |= supplier.equals("b") || supplier.equals("\"C\"");
+        }
+      }
+      var forms = new Forms(buyer.toString(), RULES + raw("pump"), RULES + raw("pump"));
+      assertThat(forms.ask("upstream", "part", "pump").columns(6))
+          .as(buyer.substring(RULES.length()))
+          .containsExactly(hasJoined ? "finding" : "accepted");
+      assertThat(forms.ask("products").columns(0, 1))
+          .containsExactly(hasJoined ? "pump|fail" : "pump|pass");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "B3840", cause = "a spare's evidence names only its first supplier")
+  void norDoesACustomersWaiverAcceptSuchASpare() {
+    String customer =
+        assembly("jet", "pump", "b") + "waiver(pump, b, why, who, 2030-01-01, \"\", \"\").";
+    String seller = RULES + SPARE + "outside(c). bom(wing, pump, c, 1).";
+    var forms = new Forms(customer, seller, RULES + raw("pump"));
+    assertThat(forms.ask("upstream", "part", "jet").columns(0, 6)).contains("pump|finding");
   }
 
   @Test

@@ -118,7 +118,7 @@ final class Forms {
     for (int i = 0; i < parameters.length; i += 2) {
       values.put(parameters[i], Value.of(parameters[i + 1]));
     }
-    return Form.of(saved, name, values, members);
+    return Form.of(saved, name, values, members).with(peers.originFacts(), null);
   }
 
   /** A summary that has taken all the rows of its query. */

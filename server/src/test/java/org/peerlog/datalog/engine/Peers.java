@@ -70,6 +70,7 @@ import org.peerlog.peer.copy.ReaderPair;
 import org.peerlog.peer.copy.Readers;
 import org.peerlog.peer.copy.VersionAges;
 import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.form.OriginFacts;
 import org.peerlog.supply.sweep.SweepGuard;
 
 /**
@@ -715,6 +716,12 @@ final class Peers {
             version,
             epoch,
             () -> version < oldestVersion));
+  }
+
+  OriginFacts originFacts() {
+    Peer origin = requireNonNull(directory.peer(0));
+    Snapshot latest = ((Reading.Ready) open(origin, new Pin.Latest())).snapshot();
+    return new OriginFacts(origin, latest, version -> open(origin, new Pin.Served(version)));
   }
 
   private long latestVersionOf(Peer peer) {

@@ -242,6 +242,6 @@ class RecordTrustTest {
 
   private static RecordSignature signedBy(RecordSignature.Signer signer) {
     return RecordSignature.check(
-        signer.sign(HEAD, new RowHashes(), Map.of(), Map.of(), "dana"), HEAD, List.of());
+        signer.sign(HEAD, new RowHashes(), Map.of(), null, Map.of(), "dana"), HEAD, List.of());
   }
 }

@@ -64,7 +64,7 @@ public final class AnswerLines {
   private final boolean isDocument;
   private final ByteReader in = Row.EMPTY.reader();
   private boolean inRows;
-  private boolean showsTimes;
+  private @Nullable Integer admitted;
 
   /** What a verdict needs, to be saved with its rows as a signed record. */
   public record Signed(String askedAt, String signature) {}
@@ -224,9 +224,9 @@ public final class AnswerLines {
     }
   }
 
-  /** Makes the verdict say when each peer's version was written, as a form's does. */
-  public void showTimes() {
-    showsTimes = true;
+  /** Makes the verdict a form's, which says who was a member, and when each wrote its version. */
+  public void endAsForm(int admitted) {
+    this.admitted = admitted;
   }
 
   public int size() {
@@ -261,7 +261,8 @@ public final class AnswerLines {
       missing(verdict.missing());
       versions(verdict.versions());
       epochs(verdict.epochs());
-      if (showsTimes) {
+      if (admitted != null) {
+        json.writeNumberField("admitted", admitted);
         writtenAt(verdict.work());
       }
       json.writeStringField("today", today.toString());

@@ -102,6 +102,7 @@ public record QueryRequest(
     Map<String, Long> epochs = Map.of();
     Map<String, Long> notBefore = Map.of();
     Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
+    Long admitted = null;
     boolean fresh = false;
     boolean profile = false;
     boolean sign = false;
@@ -115,6 +116,7 @@ public record QueryRequest(
         case "as_of" -> asOf = versions(in);
         case "epochs" -> epochs = epochs(in);
         case "not_before_ms" -> notBefore = versions(in);
+        case "admitted" -> admitted = in.number(0, Integer.MAX_VALUE);
         case "today" -> today = in.date();
         case "fresh" -> fresh = in.flag();
         case "profile" -> profile = in.flag();
@@ -129,10 +131,19 @@ public record QueryRequest(
     if (!asOf.keySet().containsAll(epochs.keySet())) {
       throw in.invalid("epochs names a peer that as_of does not");
     }
+    if (admitted != null && (formName == null || asOf.isEmpty() || sign)) {
+      throw in.invalid(
+          "admitted only repeats a form's answer: give it with as_of, and without sign");
+    }
     AsWritten toSign =
         sign ? new AsWritten(query == null ? "" : query, formName, parameters) : null;
     if (formName != null && query == null) {
       Form form = forms.apply(formName, parameters);
+      try {
+        form = admitted == null ? form : form.amongFirst(admitted);
+      } catch (IllegalArgumentException e) {
+        throw in.invalid(String.valueOf(e.getMessage()));
+      }
       return new QueryRequest(
           "", form, Map.of(), deadline, asOf, epochs, notBefore, today, fresh, profile, toSign,
           row);

@@ -86,12 +86,14 @@ final class AnswerSeal {
         verdict.judged() instanceof FindingCounts counts && counts.values() != null
             ? counts.values()
             : Map.of();
+    Integer admitted = request.form() == null ? null : request.form().admitted();
     RowHashes all = hashes;
     hashes = new RowHashes(); // A stalled connection keeps this seal alive.
     Supplier<AnswerLines.Signed> work =
         () ->
             new AnswerLines.Signed(
-                askedAt, signer.sign(head, all, verdict.epochs(), values, call.caller().name()));
+                askedAt,
+                signer.sign(head, all, verdict.epochs(), admitted, values, call.caller().name()));
     return verdict.stats().rows() <= FEW_ROWS
         ? call.exchange().inBackground(work::get)
         : call.exchange()

@@ -101,7 +101,7 @@ final class JsonAnswer implements AnswerFormat {
 
   private ByteBuffer finish(Verdict verdict, AnswerLines.@Nullable Signed signed) {
     if (request.form() != null) {
-      lines.showTimes();
+      lines.endAsForm(request.form().admitted());
     }
     return lines.finish(verdict, request.today(), queryId, request.profile(), signed);
   }

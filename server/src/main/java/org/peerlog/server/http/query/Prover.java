@@ -132,6 +132,7 @@ final class Prover {
 
   private Query grounds(Findings judgement, Value[] row, Found found) {
     Verdict verdict = found.verdict;
+    requireNonNull(checked.request().form()).follow(verdict);
     if (judgement.grounds(row, verdict.missing()) instanceof String text) {
       Program program = checked.program();
       String free = Form.withFreeNames(text, name -> program.relation(name) != null);

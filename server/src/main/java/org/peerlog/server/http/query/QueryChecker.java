@@ -30,6 +30,7 @@ import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.server.http.format.QueryRequest;
 import org.peerlog.supply.form.Form;
+import org.peerlog.supply.form.OriginFacts;
 import org.peerlog.supply.form.StoredWaivers;
 
 /** Reads a request's query, waiting a moment if need be for the version that it names. */
@@ -222,15 +223,14 @@ public final class QueryChecker {
     if (!(request.form() instanceof Form form)) {
       return request;
     }
+    var facts =
+        new OriginFacts(call.peer(), origin, version -> call.copy().open(new Pin.Served(version)));
     StoredWaivers waivers =
         isOnlyRun && form.isJudged()
             ? StoredWaivers.of(
-                call.peer().name(),
-                origin,
-                hasManyWaivers.computeIfAbsent(call.peer().id(), _ -> new AtomicBoolean()),
-                version -> call.copy().open(new Pin.Served(version)))
+                facts, hasManyWaivers.computeIfAbsent(call.peer().id(), _ -> new AtomicBoolean()))
             : null;
-    return request.with(form.with(waivers));
+    return request.with(form.with(facts, waivers));
   }
 
   /**

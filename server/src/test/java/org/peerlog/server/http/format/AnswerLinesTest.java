@@ -31,7 +31,7 @@ class AnswerLinesTest {
             new SplittableRandom(1).longs(2000, 1, 300_000_000_000L))
         .forEach(seconds -> work.put("" + seconds, new Verdict.Work(0, 0, seconds, 0)));
     var lines = new AnswerLines(List.of(), true);
-    lines.showTimes();
+    lines.endAsForm(1);
 
     var verdict = new Verdict(List.of(), Map.of(), Verdict.EMPTY.stats(), work);
     ByteBuffer body = lines.finish(verdict, Dates.TODAY, null, false, null);
