@@ -150,17 +150,19 @@ final class LostTailCheck implements GateCheck {
    * revision that ends with a new line, or whose assembly still has the lost line's part.
    */
   private static boolean mayBeCut(Proposal write, Upload file, List<String> lost, long lastCount) {
-    long newLines = countNewLines(write, file);
-    boolean endsAnew = file.lastLine() instanceof List<String> last && isNew(write, last);
-    return file.end.count() - newLines < lastCount
-        && (newLines == 0 || !(endsAnew || isStillInside(write, lost)));
+    if (file.lastLine() instanceof List<String> last && isNew(write, last)) {
+      return false;
+    }
+    long growth = file.end.count() - lastCount;
+    long newLines = countNewLines(write, file, Math.max(0, growth) + 1);
+    return growth < newLines && (newLines == 0 || !isStillInside(write, lost));
   }
 
-  private static long countNewLines(Proposal write, Upload file) {
+  private static long countNewLines(Proposal write, Upload file, long most) {
     List<Section> sections = write.request.sections();
     String source = sections.get(file.origin.section()).source();
     long count = 0;
-    for (RowCursor added = write.staged.added(BOM); added.next(); ) {
+    for (RowCursor added = write.staged.added(BOM); count < most && added.next(); ) {
       if (added.origin() instanceof Origin origin
           && sections.get(origin.section()).source().equals(source)
           && isNew(write, FileEnd.fieldsOf(added.row()))) {

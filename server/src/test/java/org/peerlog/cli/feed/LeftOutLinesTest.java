@@ -41,7 +41,7 @@ class LeftOutLinesTest {
     assertThat(acme.file("bom.csv", bill).map(mapping).refusal("sync"))
         .contains("bom.csv:3: Extra is", "list this spelling too");
     acme.file("bom.csv", bill).map(mapping + "bom.skip.Extra = \"%s\"".formatted(field));
-    acme.run("sync").expect(0);
+    acme.run("sync", "--allow-removals").expect(0);
     assertThat(acme.bill()).containsExactly("DOOR,LATCH,rivet-co,1");
   }
 
