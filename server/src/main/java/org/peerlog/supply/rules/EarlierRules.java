@@ -55,14 +55,6 @@ final class EarlierRules {
           Issued > Day, Issued <= today, Issued <= Expires.
       """;
 
-  /** Needs only the table. Such a row is a revocation to a waiver, whatever its status says. */
-  private static final String LAST_RESORT =
-      """
-      evidence(P, "revoked, under outdated standard rules", unknown, 0, "", revoked, 0001-01-01) :-
-          revoked(P%1$s).
-      revoked(part%2$s).
-      """;
-
   /** Newest first. */
   private static final List<Program> RELEASES =
       Fuel.paidBy(
@@ -225,10 +217,17 @@ final class EarlierRules {
     return new Amendment(Set.of(), List.of(helper(lifted.name(), lifted)), added);
   }
 
+  /** Needs only the table. Its row is a revocation to a waiver, whatever its status says. */
   private static Amendment lastResort(int inRevoked) {
     int more = Math.max(0, inRevoked - 1);
     Program rules =
-        Program.parseAsWritten(LAST_RESORT.formatted(", _".repeat(more), ", 0".repeat(more)));
+        Program.parseAsWritten(
+            """
+            evidence(P, "revoked, under outdated standard rules", unknown, 0, "", revoked, 0001-01-01) :-
+                revoked(P%s).
+            revoked(part%s).
+            """
+                .formatted(", _".repeat(more), ", 0".repeat(more)));
     return new Amendment(Set.of(), List.of(), requireNonNull(rules.relation(EVIDENCE)).rules());
   }
 
