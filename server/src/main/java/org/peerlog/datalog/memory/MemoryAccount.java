@@ -183,6 +183,11 @@ public final class MemoryAccount implements AutoCloseable {
     return pager == null || pager.allowsWhole(bytes);
   }
 
+  /** As {@link #allowsWhole}, for one of which an account may have any number. */
+  public boolean allowsWholeTable(long bytes) {
+    return pager == null || pager.allowsWholeTable(bytes);
+  }
+
   /** Whether it holds so much that what can spill to disk should begin to. */
   public boolean shouldSpill() {
     return taken > budget.limitBytes() / SPILL_DIVISOR / (isMemoryShort() ? SPILL_DIVISOR : 1);

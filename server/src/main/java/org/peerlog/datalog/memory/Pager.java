@@ -40,6 +40,8 @@ final class Pager {
    */
   private final Queue<Pages.Page> ofLogs = new ArrayDeque<>(0);
 
+  private long logBytes;
+
   Pager(MemoryAccount memory) {
     this.memory = memory;
   }
@@ -49,6 +51,12 @@ final class Pager {
     return bytes <= (memory.isMemoryShort() ? LEAST_SHARE : USUAL_SHARE / 2) * limitBytes();
   }
 
+  /** Likewise, with all else of the account's that can't leave, such as other tables. */
+  boolean allowsWholeTable(long bytes) {
+    long staying = Math.max(0, memory.reservedBytes() - heapBytes - logBytes);
+    return allowsWhole(bytes <= Pages.PAGE_BYTES ? bytes : bytes + staying);
+  }
+
   void add(Pages.Page page) {
     onHeap.add(page);
     heapBytes += page.length;
@@ -56,6 +64,7 @@ final class Pager {
 
   void addOfLog(Pages.Page page) {
     ofLogs.add(page);
+    logBytes += page.length;
   }
 
   /** Frees more room than is wanted, so that an account shrinks when others grow. */
@@ -66,7 +75,7 @@ final class Pager {
       if (!ofLogs.element().evict()) {
         return;
       }
-      ofLogs.remove();
+      logBytes -= ofLogs.remove().length;
     }
     long least = Math.max(heapBytes - 2L * wantedBytes, (long) (LEAST_SHARE * limitBytes()));
     while (heapBytes > least && holdsMoreThan(NODES_SHARE)) {

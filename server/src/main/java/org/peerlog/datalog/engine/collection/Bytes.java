@@ -23,7 +23,7 @@ public final class Bytes {
   /** For an array whose length is known, which then lies in one piece if there is room. */
   public Bytes(MemoryAccount memory, int length) {
     this.memory = memory;
-    if (memory.allowsWhole((long) Byte.BYTES * length)) {
+    if (memory.allowsWholeTable((long) Byte.BYTES * length)) {
       resize(length);
     }
   }

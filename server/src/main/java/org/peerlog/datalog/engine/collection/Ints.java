@@ -24,7 +24,7 @@ public final class Ints {
   /** For an array whose length is known, which then lies in one piece if there is room. */
   public Ints(MemoryAccount memory, int length) {
     this.memory = memory;
-    if (memory.allowsWhole((long) Integer.BYTES * length)) {
+    if (memory.allowsWholeTable((long) Integer.BYTES * length)) {
       resize(length);
     }
   }

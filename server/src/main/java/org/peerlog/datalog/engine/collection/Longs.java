@@ -23,7 +23,7 @@ public final class Longs {
   /** For an array whose length is known, which then lies in one piece if there is room. */
   public Longs(MemoryAccount memory, int length) {
     this.memory = memory;
-    if (memory.allowsWhole((long) Long.BYTES * length)) {
+    if (memory.allowsWholeTable((long) Long.BYTES * length)) {
       resize(length);
     }
   }

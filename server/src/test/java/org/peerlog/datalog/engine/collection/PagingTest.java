@@ -179,6 +179,14 @@ class PagingTest {
   }
 
   @Test
+  void manyTablesThatEachFitDoNotFillTheMemoryTogether() {
+    for (int table = 0; table < 40; table++) {
+      new Ints(memory, 16_384).set(0, 1);
+    }
+    assertThat(memory.isMemoryShort()).isFalse();
+  }
+
+  @Test
   void aFullDiskEndsTheWorkAsTooLarge() {
     disk.mostExtents = 10;
     assertThatThrownBy(() -> fill(new Longs(memory), LENGTH))
