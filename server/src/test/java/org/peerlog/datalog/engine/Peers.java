@@ -336,6 +336,12 @@ final class Peers {
     return this;
   }
 
+  /** From now on, that is the newest wire version of every link. */
+  Peers speaking(int version) {
+    wireVersion = version;
+    return this;
+  }
+
   /** Small batches may then travel by way of the origin. */
   Peers withSeals() {
     hasSeals = true;

@@ -13,6 +13,7 @@ public final class RecordSummary {
   private final Row packedCounts = new Row();
   private int callCount;
   private int answerCount;
+  private boolean hasUncalled;
 
   /** The outline is to follow, if the record has a basis. */
   static ByteWriter write(SubgoalRecord record, ByteWriter out) {
@@ -20,15 +21,22 @@ public final class RecordSummary {
     for (record.rewind(); record.nextCall(); ) {
       calls++;
     }
+    out.putByte(record.hasUncalled() ? 1 : 0);
     return out.putVarint(calls).putVarint(record.answerCount()).putRow(record.packedCounts());
   }
 
   /** Returns a reader of the outline. */
   ByteReader read(Row summary) {
-    callCount = in.wrap(summary).getInt();
+    hasUncalled = in.wrap(summary).getByte() != 0;
+    callCount = in.getInt();
     answerCount = in.getInt();
     in.getRow(packedCounts);
     return in;
+  }
+
+  /** See {@link SubgoalRecord#hasUncalled}. */
+  public boolean hasUncalled() {
+    return hasUncalled;
   }
 
   public int callCount() {

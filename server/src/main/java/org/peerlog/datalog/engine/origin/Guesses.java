@@ -145,6 +145,9 @@ final class Guesses {
     level.forEach(each -> each.writeEntry(entries));
     for (var entry = new RecordEntry(entries.asRow(), bindingWidth); entry.next(); ) {
       while (entry.nextCall()) {
+        if (entry.parts() != WalkSubgoals.BOTH) {
+          continue; // A kept record has both, and nobody has asked for this one's calls.
+        }
         long key = table.keyOf(entry.subgoal());
         int node = byKey.containsKey(key) ? -1 : host.nodeForGuesses(entry.callee());
         if (node >= 0

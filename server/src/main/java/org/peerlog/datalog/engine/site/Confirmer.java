@@ -169,13 +169,14 @@ final class Confirmer {
   /** Null unless a call would give a whole record whose token has that tag. */
   private @Nullable RecordToken find(WalkPeer at, Row binding, long hash, int tag) {
     if (!walk.hasDirectPeers()
-        && at.tokens().remembered(binding, hash, tag, isLong) instanceof RecordToken known) {
+        && at.tokens().remembered(binding, hash, tag, isLong) instanceof RecordToken known
+        && (!at.tokens().summary().hasUncalled() || walk.givesAnyUncalled(at))) {
       return known;
     }
     misses++;
     SubgoalRecord record = at.records.find(BOTH, binding, Row.EMPTY);
     agenda.spend(record.fuel());
-    if (record.answers() == null || !walk.mayGiveCalls(record)) {
+    if (record.answers() == null || !walk.mayGiveCalls(at, record)) {
       return null;
     }
     RecordToken token = at.tokens().note(binding, hash, record, isLong);

@@ -109,7 +109,7 @@ public final class VisitServer implements SlicedWork {
     agenda.refuel(visit.isLong() ? Math.ceilDiv(fuel, LONG_SLICE_DIVISOR) : fuel);
     VisitRun current;
     try {
-      current = run != null ? run : begin(visit);
+      current = run != null ? run : begin(visit, sink);
       run = current;
       if (!current.advance()) {
         return;
@@ -173,10 +173,16 @@ public final class VisitServer implements SlicedWork {
     }
   }
 
-  private VisitRun begin(Visit visit) {
+  private VisitRun begin(Visit visit, MessageSink sink) {
     if (walk == null || !Arrays.equals(shape, visit.shape())) {
       memory.reserve(SiteOpening.DECODED_EXPANSION * visit.shape().length);
-      walk = new WalkPeers(WalkShape.decode(visit.shape()), attempt, peers, agenda);
+      walk =
+          new WalkPeers(
+              WalkShape.decode(visit.shape()),
+              attempt,
+              peers,
+              agenda,
+              sink.wireVersion(originNode()));
       shape = visit.shape();
     }
     if (visit.isLong() && (pathMemory == null || pathMemory.reservedBytes() > MOST_PATH_BYTES)) {

@@ -14,6 +14,7 @@ import org.peerlog.datalog.engine.evaluation.Taken;
 import org.peerlog.datalog.engine.evaluation.TokenFinder;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.engine.wire.WalkShape;
 import org.peerlog.datalog.plan.Continuation;
 import org.peerlog.datalog.plan.Plan;
@@ -37,6 +38,9 @@ final class WalkPeer {
   private final @Nullable RecordTokens allTokens;
 
   private @Nullable TokenFinder tokens;
+
+  /** Null until it has had a record that {@linkplain SubgoalRecord#isFolded is folded}. */
+  @Nullable FoldedCalls folded;
 
   WalkPeer(PeerContext peer, WalkShape shape, SiteOpening attempt) {
     QueryContext query = attempt.evaluation;
@@ -68,8 +72,11 @@ final class WalkPeer {
     return tokens;
   }
 
-  /** The flags of a record that leaves with its calls. */
+  /** The flags of a record that leaves with all that it has. */
   int flagsOf(SubgoalRecord record, boolean originKeeps) {
+    if (!record.hasCalls()) {
+      return record.answers() == null ? 0 : RecordEntry.ANSWERED;
+    }
     if (record.answers() == null) {
       return RecordEntry.CALLED;
     }
@@ -80,6 +87,11 @@ final class WalkPeer {
   /** Whether everybody may call the walk's goal, and so the origin may. */
   boolean isOpen() {
     return calls != null;
+  }
+
+  /** Whether the origin may ask for those parts. One that is only offered need not be open. */
+  boolean serves(int parts) {
+    return isOpen() || (parts == WalkEntry.OFFER && answers != null);
   }
 
   /** Counts one of the calls of a record. */
