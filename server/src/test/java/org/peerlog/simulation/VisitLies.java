@@ -17,6 +17,7 @@ import org.peerlog.datalog.engine.wire.HeldRecords;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.RecordToken;
+import org.peerlog.datalog.engine.wire.SealedConsults;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.engine.wire.Visit;
@@ -49,7 +50,8 @@ final class VisitLies {
         List.of(),
         false,
         Visit.NONE_HELD,
-        new long[] {visit.query()});
+        new long[] {visit.query()},
+        visit.consults());
   }
 
   /** To another node's visit: each of its calls has come to nothing, in one way or another. */
@@ -156,6 +158,7 @@ final class VisitLies {
         0,
         records,
         paths,
-        word);
+        word,
+        SealedConsults.InReply.NONE);
   }
 }

@@ -102,6 +102,23 @@ public final class Adornment {
         && IntStream.range(0, arity()).allMatch(i -> isGiven(i) == other.isGiven(i));
   }
 
+  /**
+   * For each place in this one's answer, that of the same column in the other's. Null unless the
+   * other, which has the same arity, wants them all.
+   */
+  public int @Nullable [] placesIn(Adornment wider) {
+    var places = new int[wanted];
+    for (int i = 0; i < columns.length; i++) {
+      if (columns[i] >= 0 && wider.columns[i] < 0) {
+        return null;
+      }
+      if (columns[i] >= 0) {
+        places[columns[i]] = wider.columns[i];
+      }
+    }
+    return places;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Adornment that && Arrays.equals(columns, that.columns);

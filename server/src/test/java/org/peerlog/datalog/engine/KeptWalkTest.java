@@ -282,7 +282,8 @@ class KeptWalkTest {
                     it.messages(),
                     it.records(),
                     it.paths(),
-                    edit.apply(word))
+                    edit.apply(word),
+                    it.consults())
                 : message);
   }
 

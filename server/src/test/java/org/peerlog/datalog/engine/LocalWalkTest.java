@@ -127,11 +127,11 @@ class LocalWalkTest {
 
     assertThat(peers.asOwner(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     peers.pass(5000);
-    // Part 3 has had no date, so the certifier is not asked again whether there is any.
+    // The dates show whether there is any, so the certifier is not asked that too.
     assertThat(peers.disclosedByCaller())
         .contains("a: c status 3 3")
         .filteredOn(entry -> entry.contains("approved"))
-        .containsExactlyInAnyOrder("c: d approved 3 3", "c: d approved 2 2");
+        .containsExactly("c: d approved 3 3");
   }
 
   @Test

@@ -74,6 +74,7 @@ public final class RecordEntries {
         like.messages(),
         records,
         paths,
-        like.confirmations());
+        like.confirmations(),
+        like.consults());
   }
 }

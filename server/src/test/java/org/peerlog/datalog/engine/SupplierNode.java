@@ -25,6 +25,7 @@ import org.peerlog.datalog.engine.wire.CriticalPath;
 import org.peerlog.datalog.engine.wire.EndedQueries;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Route;
+import org.peerlog.datalog.engine.wire.SealedConsults;
 import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.memory.MemoryBudget;
@@ -161,7 +162,8 @@ final class SupplierNode {
               List.of(),
               keeps,
               held,
-              new long[0]));
+              new long[0],
+              SealedConsults.InVisit.NONE));
     }
 
     @Override

@@ -27,6 +27,7 @@ import org.peerlog.datalog.engine.wire.EndedQueries;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.Route;
+import org.peerlog.datalog.engine.wire.SealedConsults;
 import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
@@ -317,7 +318,8 @@ class VisitServerTest {
         List.of(),
         /* keeps= */ false,
         Visit.NONE_HELD,
-        new long[0]);
+        new long[0],
+        SealedConsults.InVisit.NONE);
   }
 
   /** However many copies arrive, the node must send one frame. */

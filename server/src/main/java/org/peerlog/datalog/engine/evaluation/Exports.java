@@ -109,8 +109,21 @@ public final class Exports {
 
   /** Null too if the peer's rules are too costly to plan, for which it is given up. */
   public static @Nullable Plan planIfPublicAndAffordable(PeerContext peer, Goal goal) {
+    return planIfAffordable(peer, goal, null);
+  }
+
+  /**
+   * The same, but for what that peer may call.
+   *
+   * @param caller null for any peer at all
+   */
+  public static @Nullable Plan planIfAffordable(
+      PeerContext peer, Goal goal, @Nullable Peer caller) {
     try {
-      return peer.isOutOfFuel() ? null : planIfPublic(peer, goal);
+      if (peer.isOutOfFuel()) {
+        return null;
+      }
+      return caller == null ? planIfPublic(peer, goal) : plan(peer, goal, caller);
     } catch (MemoryLimitException e) {
       peer.giveUp(e);
       return null;

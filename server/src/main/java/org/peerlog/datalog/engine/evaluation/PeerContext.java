@@ -246,6 +246,11 @@ public final class PeerContext {
     return frame;
   }
 
+  /** Since the last report. */
+  long factsRead() {
+    return factsRead;
+  }
+
   void countFacts(int facts) {
     factsRead += facts;
     noteWork();

@@ -3,11 +3,14 @@ package org.peerlog.datalog.engine.evaluation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.language.ast.Index;
 import org.peerlog.datalog.plan.Branch;
+import org.peerlog.datalog.plan.Evidence;
 import org.peerlog.datalog.plan.Goal;
 import org.peerlog.datalog.plan.Operands;
 import org.peerlog.datalog.plan.Plan;
@@ -338,29 +341,45 @@ final class Solver extends Interpreter {
         return decode(in.getRow(view), goal.answerWidth());
       }
     }
-    neededCall = isKnownToBeEmpty(goal, new RemoteCall().wrap(wanted)) ? null : wanted;
-    return Page.EMPTY;
+    Page known = fromWiderCall(goal, new RemoteCall().wrap(wanted));
+    neededCall = known == null ? wanted : null;
+    return known == null ? Page.EMPTY : known;
   }
 
   /**
-   * Whether the same call, but for the columns that it wants, has had no answer. Rules that have
-   * been given no value often go on to ask whether there is any, which would take a round trip.
+   * The answers, if they follow from those of the same call with other wanted columns. Rules that
+   * have been given a value often go on to ask whether there is any, which would take a round trip.
    */
-  private boolean isKnownToBeEmpty(Goal goal, RemoteCall wanted) {
+  private @Nullable Page fromWiderCall(Goal goal, RemoteCall wanted) {
     var earlier = new RemoteCall();
     for (ByteReader in = told.reader(); in.remaining() > 0; ) {
       earlier.wrap(in.getRow(new Row()));
-      if (in.getRow(new Row()).length() == 0
-          && earlier.peer() == wanted.peer()
+      Row answers = in.getRow(new Row());
+      if (earlier.peer() == wanted.peer()
           && earlier.binding().equals(wanted.binding())
           && Goal.readFrom(earlier.goal().reader()) instanceof Goal other
           && other.relation().equals(goal.relation())
           && other.evidence() == goal.evidence()
           && other.adornment().givesSameColumnsAs(goal.adornment())) {
-        return true;
+        if (answers.length() == 0) {
+          return Page.EMPTY;
+        }
+        if (goal.evidence() == Evidence.NONE
+            && goal.adornment().placesIn(other.adornment()) instanceof int[] places) {
+          return project(decode(answers, other.answerWidth()), other.answerWidth(), places);
+        }
       }
     }
-    return false;
+    return null;
+  }
+
+  private static Page project(Page wide, int width, int[] places) {
+    Set<List<Value>> rows = new LinkedHashSet<>();
+    for (int row = 0; row < wide.rows(); row++) {
+      int first = row * width;
+      rows.add(Arrays.stream(places).mapToObj(place -> wide.cells()[first + place]).toList());
+    }
+    return new Page(rows.stream().flatMap(List::stream).toArray(Value[]::new), rows.size(), null);
   }
 
   private Page decode(Row answers, int width) {

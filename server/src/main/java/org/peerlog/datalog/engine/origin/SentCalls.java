@@ -41,9 +41,19 @@ final class SentCalls {
   void addUnsent(int number, int askedParts) {
     numbers.add(number);
     parts.add((byte) askedParts);
-    if (!peers.contains(subgoals.peerOf(number))) { // A node has few.
-      peers.add(subgoals.peerOf(number));
+    addPeer(subgoals.peerOf(number));
+  }
+
+  /** That peer owes a reply, whether or not any of the calls is for it. */
+  void addPeer(int peer) {
+    if (!peers.contains(peer)) { // A node has few.
+      peers.add(peer);
     }
+  }
+
+  /** Whether any peer owes a reply. */
+  boolean isAwaited() {
+    return !peers.isEmpty();
   }
 
   int size() {

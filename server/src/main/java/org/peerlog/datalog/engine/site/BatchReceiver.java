@@ -72,8 +72,7 @@ final class BatchReceiver implements Batch {
 
   @Override
   public void consult(long site, int number, Row goal, int caller, int callee, Row binding) {
-    router.consults.serve(
-        sender, site, number, goal, callerOf(caller, callee).id(), callee, binding);
+    router.consults.serve(sender, site, number, goal, callerOf(caller, callee), callee, binding);
   }
 
   @Override

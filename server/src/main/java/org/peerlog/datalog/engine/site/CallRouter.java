@@ -96,7 +96,7 @@ final class CallRouter implements Router {
     inboxes = new Inboxes(parts.siteId(), tables.agenda());
     local = new BatchReceiver(this, node);
     subqueries = new Subqueries(tables, query, peers, failures, route.originNode());
-    consults = new Consults(parts, peers, tables);
+    consults = new Consults(parts, new ConsultedPeers(query, peers, tables.agenda()), tables);
     walks = new WalkTables(attempt, this);
     meter = attempt.context.meters().open(query.origin(), tables.memory());
     charges = new Charges(meter, query.origin(), peers, attempt.reached);

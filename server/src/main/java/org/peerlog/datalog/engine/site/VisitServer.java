@@ -16,6 +16,7 @@ import org.peerlog.datalog.engine.wire.FaultCause;
 import org.peerlog.datalog.engine.wire.FaultException;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.MessageSink;
+import org.peerlog.datalog.engine.wire.SealedConsults;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.engine.wire.WalkShape;
@@ -44,6 +45,7 @@ public final class VisitServer implements SlicedWork {
   private final MemoryAccount memory;
   private final Agenda agenda;
   private final LocalPeers peers;
+  private final ConsultedPeers consulted;
   private final LongSupplier freshIds;
   private final ArrayDeque<Visit> waiting = new ArrayDeque<>(1);
   private final Set<Message.Failure> failures = new LinkedHashSet<>(0);
@@ -58,6 +60,7 @@ public final class VisitServer implements SlicedWork {
   private @Nullable MemoryAccount pathMemory;
 
   private @Nullable WalkPeers walk;
+  private @Nullable VisitConsults consults;
   private byte[] shape = {};
   private @Nullable VisitRun run;
   private boolean hasWorked;
@@ -74,6 +77,7 @@ public final class VisitServer implements SlicedWork {
     memory.reserve(SERVER_BYTES);
     agenda = new Agenda(attempt.evaluation.workspace(), memory, () -> 0);
     peers = new LocalPeers(attempt, (level, why) -> failures.add(new Message.Failure(level, why)));
+    consulted = new ConsultedPeers(attempt.evaluation, peers, agenda);
     paths = attempt.newPaths(freshIds.getAsLong(), memory);
   }
 
@@ -125,6 +129,7 @@ public final class VisitServer implements SlicedWork {
     current.close();
     if (visit.isLong()) {
       requireNonNull(walk).trim();
+      consulted.trim();
     }
     run = null;
     memory.release(bytesOf(waiting.remove()));
@@ -197,7 +202,17 @@ public final class VisitServer implements SlicedWork {
     }
     paths.beginMessage(visit.criticalPath().hops(), visit.calls().length, attempt.query);
     paths.receiveChecks(visit.checks());
-    return new VisitRun(visit, new VisitRun.Context(attempt, walk, peers, paths, agenda));
+    if (consults == null) {
+      consults =
+          new VisitConsults(
+              attempt, consulted, agenda, sink.seals(), sink.wireVersion(originNode()));
+    }
+    consults.hear(visit.consults().answers());
+    List<SealedConsults.Sealed> asks = visit.consults().asks();
+    return new VisitRun(
+        visit,
+        new VisitRun.Context(attempt, walk, peers, paths, agenda, consults),
+        asks.isEmpty() ? null : new AskedConsults(asks, attempt, consulted, agenda, sink.seals()));
   }
 
   private void reply(Visit visit, VisitRun done, MessageSink sink, CriticalPath criticalPath) {
@@ -223,7 +238,8 @@ public final class VisitServer implements SlicedWork {
             hasPaths
                 ? new VisitReply.Paths(done.hints(), paths.nonce(), checked, versions, lossMillis)
                 : VisitReply.Paths.NONE,
-            done.confirmations());
+            done.confirmations(),
+            done.consults());
     failures.clear();
     bytesSent += sink.send(originNode(), reply);
   }
@@ -238,6 +254,7 @@ public final class VisitServer implements SlicedWork {
         + visit.shape().length
         + visit.calls().length
         + visit.held().length
+        + visit.consults().memoryBytes()
         + (long) Long.BYTES * visit.ended().length
         + (long) Message.ENTRY_BYTES * (visit.checks().size() + visit.versions().size());
   }

@@ -19,6 +19,7 @@ import org.peerlog.datalog.value.ByteWriter;
  * @param keeps whether the origin keeps records, so that it pays the node to note their tokens
  * @param held encoded {@link HeldRecords}, of this node's peers; empty if there are none
  * @param ended see {@link EndedQueries}
+ * @param consults only for a node of {@link SealedConsults#FIRST_WIRE_VERSION}
  */
 public record Visit(
     long query,
@@ -34,7 +35,8 @@ public record Visit(
     List<Check> checks,
     boolean keeps,
     byte[] held,
-    long[] ended)
+    long[] ended,
+    SealedConsults.InVisit consults)
     implements Message.OfVisit, Message.Opening {
   public static final int FIRST_WIRE_VERSION = 19;
 
@@ -47,6 +49,7 @@ public record Visit(
   private static final int IS_LONG = 1;
   private static final int KEEPS = 2;
   private static final int HAS_HELD = 4;
+  private static final int HAS_CONSULTS = 8;
 
   /**
    * @param period that of the hint which named the link
@@ -55,6 +58,7 @@ public record Visit(
 
   void writeTo(ByteWriter out) {
     int flags = (isLong ? IS_LONG : 0) | (keeps ? KEEPS : 0) | (held.length > 0 ? HAS_HELD : 0);
+    flags |= consults.isEmpty() ? 0 : HAS_CONSULTS;
     out.putVarint(id).putVarint(flags).putBytes(terms);
     Fields.put(criticalPath, out).putVarint(millisLeft).putBytes(shape);
     PeerCodec.encodeVersions(versions, out);
@@ -66,11 +70,14 @@ public record Visit(
       out.putBytes(held);
     }
     EndedQueries.write(ended, out);
+    if (!consults.isEmpty()) {
+      consults.writeTo(out);
+    }
   }
 
   static Visit readFrom(long query, long attempt, ByteReader in) {
     int id = in.getInt();
-    int flags = in.getInt(IS_LONG | KEEPS | HAS_HELD);
+    int flags = in.getInt(IS_LONG | KEEPS | HAS_HELD | HAS_CONSULTS);
     return new Visit(
         query,
         attempt,
@@ -85,6 +92,9 @@ public record Visit(
         Fields.list(in, () -> new Check(in.getInt(), SubgoalId.readFrom(in))),
         (flags & KEEPS) != 0,
         (flags & HAS_HELD) == 0 ? NONE_HELD : in.getBytes(),
-        EndedQueries.read(in));
+        EndedQueries.read(in),
+        (flags & HAS_CONSULTS) == 0
+            ? SealedConsults.InVisit.NONE
+            : SealedConsults.InVisit.readFrom(in));
   }
 }

@@ -18,6 +18,7 @@ import org.peerlog.datalog.value.Row;
  * @param messages between pairs of peers, as if no two shared a node
  * @param records a run of {@link RecordEntry}s
  * @param confirmations null unless the visit has held records
+ * @param consults only for an origin of {@link SealedConsults#FIRST_WIRE_VERSION}
  */
 public record VisitReply(
     long query,
@@ -30,7 +31,8 @@ public record VisitReply(
     int messages,
     Row records,
     Paths paths,
-    @Nullable Confirmations confirmations)
+    @Nullable Confirmations confirmations,
+    SealedConsults.InReply consults)
     implements Message.OfVisit {
 
   /**
@@ -57,6 +59,7 @@ public record VisitReply(
   // The bits of the flags. A part that a later version adds is to have one, and to come last.
   private static final int HAS_PATHS = 1;
   private static final int HAS_CONFIRMATIONS = 2;
+  private static final int HAS_CONSULTS = 4;
 
   /**
    * @param packed the records, which may have been compressed
@@ -64,7 +67,10 @@ public record VisitReply(
   void writeTo(ByteWriter out, Row packed) {
     boolean hasPaths = !paths.equals(Paths.NONE);
     out.putVarint(visit)
-        .putVarint((hasPaths ? HAS_PATHS : 0) | (confirmations == null ? 0 : HAS_CONFIRMATIONS));
+        .putVarint(
+            (hasPaths ? HAS_PATHS : 0)
+                | (confirmations == null ? 0 : HAS_CONFIRMATIONS)
+                | (consults.isEmpty() ? 0 : HAS_CONSULTS));
     Fields.put(criticalPath, out).putVarint(credit - 1);
     PeerCodec.encodePeerWork(peers, out);
     PeerCodec.encodeFailures(failures, out);
@@ -82,11 +88,14 @@ public record VisitReply(
     if (confirmations != null) {
       confirmations.writeTo(out);
     }
+    if (!consults.isEmpty()) {
+      consults.writeTo(out);
+    }
   }
 
   static VisitReply readFrom(long query, long attempt, ByteReader in) {
     int visit = in.getInt();
-    int flags = in.getInt(HAS_PATHS | HAS_CONFIRMATIONS);
+    int flags = in.getInt(HAS_PATHS | HAS_CONFIRMATIONS | HAS_CONSULTS);
     CriticalPath criticalPath = Fields.criticalPath(in);
     int credit = 1 + in.getInt(Integer.MAX_VALUE - 1);
     List<Message.PeerWork> peers = PeerCodec.peerWork(in);
@@ -109,7 +118,10 @@ public record VisitReply(
         messages,
         records,
         paths,
-        (flags & HAS_CONFIRMATIONS) == 0 ? null : Confirmations.readFrom(in));
+        (flags & HAS_CONFIRMATIONS) == 0 ? null : Confirmations.readFrom(in),
+        (flags & HAS_CONSULTS) == 0
+            ? SealedConsults.InReply.NONE
+            : SealedConsults.InReply.readFrom(in));
   }
 
   private static Paths readPaths(ByteReader in) {
