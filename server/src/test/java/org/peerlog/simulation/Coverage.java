@@ -21,6 +21,7 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     run.count("seeds in " + weather.name().toLowerCase(Locale.ROOT) + " weather", 1);
     run.count("frames", wiretap.frames());
     run.count("visits", wiretap.visits());
+    run.count("asks that visits carried", wiretap.asks());
     run.count("visits of long walks", wiretap.longVisits());
     run.count("frames with a walk's calls for tables", wiretap.tableCalls());
     run.count("parcels", wiretap.sealedBatches());

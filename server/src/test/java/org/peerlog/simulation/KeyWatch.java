@@ -9,6 +9,8 @@ import java.util.stream.LongStream;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.wire.Codec;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.SealedConsults;
+import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.simulation.workload.LongChains;
 import org.peerlog.simulation.workload.OwnRules;
@@ -42,8 +44,8 @@ final class KeyWatch {
   }
 
   /**
-   * Simulated seals hide nothing, so what is sealed is left out here, and seen in the bundle that
-   * takes it on.
+   * Simulated seals hide nothing, so what is sealed is left out here, and seen in the bundle or the
+   * visit that takes it on.
    */
   void onFrame(int node, byte[] frame) {
     Message message = Codec.decode(frame);
@@ -51,6 +53,14 @@ final class KeyWatch {
     if (message instanceof Message.Report report) {
       for (Message.SealedBatch each : report.sealedBatches()) {
         readable = readable.replace(new String(each.sealed(), ISO_8859_1), "");
+      }
+    }
+    if (message instanceof VisitReply reply) {
+      for (SealedConsults.Ask ask : reply.consults().asks()) {
+        readable = readable.replace(new String(ask.sealed(), ISO_8859_1), "");
+      }
+      for (byte[] answer : reply.consults().answers()) {
+        readable = readable.replace(new String(answer, ISO_8859_1), "");
       }
     }
     search(node, readable);

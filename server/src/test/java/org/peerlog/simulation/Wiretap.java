@@ -143,6 +143,7 @@ final class Wiretap {
   private long sealed;
   private long visits;
   private long longVisits;
+  private long asks;
   private long tableCalls;
   private long unopened;
   private long fingerprint;
@@ -192,6 +193,7 @@ final class Wiretap {
     }
     if (message instanceof Visit visit) {
       visits++;
+      asks += visit.consults().asks().size();
       longVisits += visit.isLong() ? 1 : 0;
       offers.queries.add(visit.query());
       if (!visit.checks().isEmpty()) {
@@ -235,7 +237,7 @@ final class Wiretap {
   private boolean mustArrive(int from, Message message) {
     return switch (message) {
       case Message.Ledgered _ -> true;
-      case Visit visit -> visit.calls().length > 0;
+      case Visit visit -> visit.calls().length > 0 || !visit.consults().asks().isEmpty();
       case Message.Bundle bundle -> !bundle.sealedBatches().isEmpty() || bundle.letters().isEmpty();
       case Message.Report report ->
           report.consumed().length > 0
@@ -253,6 +255,10 @@ final class Wiretap {
 
   long visits() {
     return visits;
+  }
+
+  long asks() {
+    return asks;
   }
 
   long longVisits() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.SealedConsults;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -63,6 +64,15 @@ public final class RecordEntries {
   }
 
   public static VisitReply with(VisitReply like, Row records, VisitReply.Paths paths) {
+    return with(like, records, paths, like.consults());
+  }
+
+  static VisitReply with(VisitReply like, SealedConsults.InReply consults) {
+    return with(like, like.records(), like.paths(), consults);
+  }
+
+  private static VisitReply with(
+      VisitReply like, Row records, VisitReply.Paths paths, SealedConsults.InReply consults) {
     return new VisitReply(
         like.query(),
         like.attempt(),
@@ -75,6 +85,6 @@ public final class RecordEntries {
         records,
         paths,
         like.confirmations(),
-        like.consults());
+        consults);
   }
 }

@@ -34,7 +34,8 @@ class RuleShapesTest {
       .mode status(+, ?).
       status(_P, ok).
       """;
-  private static final String OPEN = RULES + ".export source, status. ";
+  private static final String ALL = ".export source, status. ";
+  private static final String OPEN = RULES + ALL;
 
   /** A query's first call is made by the tables, so the rules under test lie below it. */
   private static final String ORIGIN = OPEN + "both(plane, top, b). ";
@@ -61,13 +62,14 @@ class RuleShapesTest {
       Part assembly = i < 3 ? new Part("top", 'b') : anyPart(random);
       lines.add(new Line(assembly, KINDS.get(random.nextInt(KINDS.size())), anyPart(random)));
     }
-    String narrow = random.nextInt(4) == 0 ? ".export source to a, b, c. .export status. " : null;
+    String exportsOfD =
+        random.nextInt(4) == 0 ? ".export source to a, b, c. .export status. " : ALL;
     var peers =
         new Peers(
                 ORIGIN,
-                rulesOf('b', lines, null),
-                rulesOf('c', lines, null),
-                rulesOf('d', lines, narrow))
+                rulesOf('b', lines, ALL),
+                rulesOf('c', lines, ALL),
+                rulesOf('d', lines, exportsOfD))
             .keeping(newStore());
     if (random.nextBoolean()) {
       peers.onSharedNodes();
@@ -83,7 +85,7 @@ class RuleShapesTest {
       lines.add(new Line(old.assembly, KINDS.get(random.nextInt(KINDS.size())), old.component));
       peers.write();
       char maker = old.assembly.maker;
-      peers.changeStory(maker, rulesOf(maker, lines, maker == 'd' ? narrow : null));
+      peers.changeStory(maker, rulesOf(maker, lines, maker == 'd' ? exportsOfD : ALL));
     }
   }
 
@@ -92,7 +94,7 @@ class RuleShapesTest {
   }
 
   private static String rulesOf(char maker, List<Line> lines, String exports) {
-    var text = new StringBuilder(exports == null ? OPEN : RULES + exports);
+    var text = new StringBuilder(RULES + exports);
     for (Line line : lines) {
       if (line.assembly.maker == maker) {
         text.append(
