@@ -19,12 +19,12 @@ import org.peerlog.datalog.value.ByteWriter;
  * seqlock, it copies the entry and then checks that the ring's head has not come round to it.
  */
 public final class ExpansionCache {
-  /** Nothing larger is remembered. */
-  static final int LARGEST_ENTRY_BYTES = 32 << 10;
+  /** Nothing larger is remembered. The largest {@link SubgoalRecord} fits, with its lookups. */
+  static final int LARGEST_ENTRY_BYTES = 192 << 10;
 
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final VarHandle LENGTHS =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** A slot is some bits of the hash and then an address, which wraps round at this many bits. */
   private static final int ADDRESS_BITS = 44;
@@ -108,9 +108,9 @@ public final class ExpansionCache {
       return false;
     }
     byte[] chunk = chunkOf(address);
-    int from = offsetOf(address) + Character.BYTES;
-    int length = (char) LENGTHS.get(chunk, from - Character.BYTES);
-    out.putRaw(chunk, from, Math.min(length, chunk.length - from));
+    int from = offsetOf(address) + Integer.BYTES;
+    int length = (int) LENGTHS.get(chunk, from - Integer.BYTES); // Rubbish, if it is overwritten.
+    out.putRaw(chunk, from, Math.clamp(length, 0, chunk.length - from));
     VarHandle.acquireFence();
     long age = head - address;
     if (age > ringBytes) {
@@ -124,7 +124,7 @@ public final class ExpansionCache {
 
   /** Takes the place of any entry with the same hash, or else of the oldest in its bucket. */
   synchronized void put(long hash, ByteWriter entry) {
-    int needed = Character.BYTES + entry.size();
+    int needed = Integer.BYTES + entry.size();
     int chunkBytes = 1 << chunkBits;
     if (needed > Math.min(chunkBytes, LARGEST_ENTRY_BYTES)) {
       return;
@@ -139,8 +139,8 @@ public final class ExpansionCache {
     head = address + needed;
     VarHandle.storeStoreFence();
     byte[] chunk = chunkOf(address);
-    LENGTHS.set(chunk, offsetOf(address), (char) entry.size());
-    System.arraycopy(entry.array(), 0, chunk, offsetOf(address) + Character.BYTES, entry.size());
+    LENGTHS.set(chunk, offsetOf(address), entry.size());
+    System.arraycopy(entry.array(), 0, chunk, offsetOf(address) + Integer.BYTES, entry.size());
     SLOTS.setRelease(slots, slotToReplace(hash), fingerprintOf(hash) | (address & ADDRESS_MASK));
   }
 

@@ -16,10 +16,11 @@ import org.peerlog.datalog.value.Value;
 
 /** What the making of one expansion has used so far: fuel, memory and facts. */
 final class Usage {
-  /**
-   * An expansion that rests on more lookups is not remembered, as checking it would cost too much.
-   */
-  private static final int MOST_LOOKUPS = 1024;
+  /** As many as the fuel of one inline call usually allows. What rests on more is not remembered. */
+  private static final int MOST_LOOKUPS = 8192;
+
+  /** Each subgoal that shares a result takes on its lookups, and would fill the cache with more. */
+  private static final int MOST_SHARED_LOOKUPS = 1024;
 
   /** How far back a lookup is looked for, so that it is not listed twice. */
   private static final int RECENT_LOOKUPS = 32;
@@ -80,7 +81,7 @@ final class Usage {
   }
 
   @Nullable IntList lookupsIfRepeatable() {
-    return isRepeatable ? new IntArrayList(lookups) : null;
+    return isRepeatable && lookups.size() <= MOST_SHARED_LOOKUPS ? new IntArrayList(lookups) : null;
   }
 
   /** Only what a query's own text reads is noted. */

@@ -5,7 +5,8 @@
  *
  * <p>A walk's subgoals come in visits, which need no site. The {@link
  * org.peerlog.datalog.engine.site.VisitServer} queues them, and a {@code VisitRun} copies their
- * records into one reply. The few that have no record come again, to the site's {@code WalkTables}.
+ * records into one reply. Their calls to third peers ride in visits too: {@code VisitConsults}
+ * asks, and {@code AskedConsults} answers. The few that have no record come again, to the site's {@code WalkTables}.
  *
  * <p>Any other binding that comes from another node takes this path:
  *
@@ -46,6 +47,8 @@
  *       paths and its {@code InlineResults} are dropped at 256 KiB and 1 MiB.
  *   <li>{@code Consults}: the site's account; at most 4 calls for a subgoal, and 1 KiB of answers
  *       for each.
+ *   <li>{@code VisitConsults}, {@code AskedConsults}, {@code FoldedCalls}: the site's account. The
+ *       answers that were heard before a visit are cut to 2 MiB.
  *   <li>A {@code Solver}'s calls and answers: the fuel of one inline call, and 256 steps of
  *       recursion; a record's calls and its answers take at most 64 KiB each.
  *   <li>{@code InlineResults}, a {@code BindingMeter}: the site's account.

@@ -48,6 +48,7 @@ class RecordFinderTest {
       .decl next(old: text, new: text).
       valid(P, S) :- certificate(P, S), not revoked(P), not has_withdrawn(P).
       has_withdrawn(P) :- certificate(P, S), withdrawn(S).
+      current(P, S) :- certificate(P, S), not withdrawn(S).
       later(P, Q) :- next(P, Q).
       later(P, R) :- next(P, Q), later(Q, R).
       .mode total(+, ?).
@@ -215,6 +216,23 @@ class RecordFinderTest {
     }
 
     assertThat(cache.misses.sum()).as("one, and before, on and after that date").isEqualTo(4);
+  }
+
+  @Test
+  void aLargeRecordIsRememberedUntilAnyOfItsLookupsChanges() {
+    List<Value[]> standards = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      standards.addAll(fact("nut", "a standard, number %04d".formatted(i)));
+    }
+    write(new Write.Facts(Map.of(), Map.of("certificate", standards), OptionalLong.empty()));
+    add("withdrawn", "another");
+    assertThat(answers(query(store.lastVersion()), "current", "nut")).hasSize(2000);
+    add("revoked", "bolt");
+
+    assertThat(answers(query(store.lastVersion()), "current", "nut")).hasSize(2000);
+    assertThat(cache.misses.sum()).isEqualTo(1);
+    add("withdrawn", "a standard, number 1999");
+    assertThat(answers(query(store.lastVersion()), "current", "nut")).hasSize(1999);
   }
 
   private static Date day(int epochDay) {
