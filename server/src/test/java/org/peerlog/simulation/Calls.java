@@ -45,14 +45,7 @@ final class Calls {
       case Message.TableCalls visit ->
           note(visit, visit.id(), from, peersIn(WalkEntries.read(visit.calls())));
       case Visit visit -> note(visit, 0, from, peersIn(WalkEntries.read(visit.calls())));
-      case VisitReply reply ->
-          note(
-              reply,
-              0,
-              from,
-              RecordEntries.read(reply.records()).stream()
-                  .flatMap(entry -> entry.calls().stream().map(RecordEntries.Call::peer))
-                  .collect(Collectors.toSet()));
+      case VisitReply reply -> note(reply, 0, from, calleesIn(reply));
       case Message.Report report -> {
         note(report, 0, from, calleesIn(report.batch()));
         report
@@ -126,6 +119,15 @@ final class Calls {
 
   private static Set<Integer> peersIn(List<WalkEntries.Entry> entries) {
     return entries.stream().map(WalkEntries.Entry::peer).collect(Collectors.toSet());
+  }
+
+  private static Set<Integer> calleesIn(VisitReply reply) {
+    Set<Integer> peers = new HashSet<>();
+    for (RecordEntries.Entry entry : RecordEntries.read(reply.records())) {
+      entry.calls().forEach(call -> peers.add(call.callee()));
+    }
+    reply.consults().asks().forEach(ask -> peers.add(ask.peer()));
+    return peers;
   }
 
   private static Set<Integer> calleesIn(byte[] batch) {

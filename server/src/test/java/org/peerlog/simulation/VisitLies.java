@@ -73,7 +73,7 @@ final class VisitLies {
       VisitReply honest, Visit visit, Row answer, IntPredicate isOwn, Dice dice) {
     List<RecordEntries.Entry> entries = RecordEntries.read(honest.records());
     List<RecordEntries.Call> calls = entries.stream().flatMap(it -> it.calls().stream()).toList();
-    if (calls.isEmpty() || isOwn.test(calls.getLast().peer())) {
+    if (calls.isEmpty() || isOwn.test(calls.getLast().callee())) {
       return null;
     }
     int flags = drawFlags(dice);

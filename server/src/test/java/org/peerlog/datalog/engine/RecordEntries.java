@@ -13,7 +13,14 @@ import org.peerlog.datalog.value.Row;
 
 /** The records of a visit's reply, as objects that a test can look at and alter. */
 public final class RecordEntries {
-  public record Call(int peer, Row binding) {}
+  /**
+   * @param peer with its mark, if it has one
+   */
+  public record Call(int peer, Row binding) {
+    public int callee() {
+      return peer & ~RecordEntry.UNCALLED;
+    }
+  }
 
   public record Entry(int flags, int place, Row answers, List<Call> calls) {
     @Override
