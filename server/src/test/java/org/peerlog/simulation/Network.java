@@ -4,7 +4,9 @@ import static org.peerlog.simulation.Scheduler.MICROSECOND;
 import static org.peerlog.simulation.Scheduler.MILLISECOND;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +59,9 @@ final class Network {
     /** The receiver's incarnation when it last gave the sender a key for seals. */
     private int key;
 
+    /** How many more times each may be opened. */
+    private final Map<ByteBuffer, Integer> unopened = new HashMap<>();
+
     private Link(SimulatedNode from, SimulatedNode to) {
       this.from = from;
       this.to = to;
@@ -73,16 +78,26 @@ final class Network {
       if (keyWatch != null) {
         keyWatch.onSealed(to.id, sealed);
       }
+      if (sealsOpenOnce) {
+        unopened.merge(ByteBuffer.wrap(sealed.clone()), 1, Integer::sum);
+      }
       return sealed;
     }
 
     byte @Nullable [] open(long context, byte[] sealed) {
       var in = new ByteReader(sealed);
-      if (in.getLong() == stamp(to.incarnation(), context)) {
+      if (in.getLong() == stamp(to.incarnation(), context) && mayOpen(sealed)) {
         return in.getBytes();
       }
       wiretap.countUnopened();
       return null;
+    }
+
+    private boolean mayOpen(byte[] sealed) {
+      var bytes = ByteBuffer.wrap(sealed);
+      int left = unopened.getOrDefault(bytes, 0);
+      unopened.replace(bytes, Math.max(0, left - 1));
+      return left > 0 || !sealsOpenOnce;
     }
 
     private long stamp(int incarnation, long context) {
@@ -217,6 +232,10 @@ final class Network {
 
   private final Scheduler scheduler;
   final Wiretap wiretap;
+
+  /** As real ones do, so that the copy in a duplicated frame is of no use. */
+  boolean sealsOpenOnce;
+
   private final Dice dice;
   private final Dice doubts;
   private final Dice keys;

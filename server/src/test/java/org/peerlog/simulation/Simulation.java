@@ -288,6 +288,7 @@ final class Simulation {
         new Simulation(seed, OwnRules::new, /* proving= */ false, learning, placement, tracing);
     run.network.keyWatch = new KeyWatch(run.consortium, (OwnRules) run.consortium.workload);
     run.network.latency += choice.chance(0.25) ? SECOND / 150 : 0;
+    run.network.sealsOpenOnce = true;
     boolean keepsTables = choice.chance(0.4);
     boolean isBusy = choice.chance(0.25);
     long older = choice.chance(0.25) ? choice.bits() & choice.bits() : 0;

@@ -88,6 +88,7 @@ public final class OwnRules implements Workload {
   private final double referredShare;
   private final double markedShare;
   private final double narrowShare;
+  private final double narrowShareOfApprovals;
   private final double modeShare;
 
   public OwnRules(Dice dice) {
@@ -95,12 +96,13 @@ public final class OwnRules implements Workload {
     flaws = new Flaws(dice.chance(0.1), dice.chance(0.1), /* paradoxes= */ false);
     peers = IntStream.range(0, (int) dice.magnitude(3, 24)).mapToObj(i -> "m" + i).toList();
     certifiers = peers.subList(peers.size() - dice.between(1, 3), peers.size());
-    graph = new SupplyGraph(dice, (int) dice.magnitude(10, 110));
+    graph = new SupplyGraph(dice, (int) dice.magnitude(10, peers.size() < 6 ? 400 : 110));
     oddShare = dice.pick(0, 20, 50, 100, 100) / 100.0;
     certifiedShare = dice.pick(0, 0, 20, 50, 100) / 100.0;
     referredShare = dice.pick(0, 0, 20, 70) / 100.0;
     markedShare = dice.pick(5, 20, 50) / 100.0;
     narrowShare = dice.pick(0, 0, 0, 5, 25) / 100.0;
+    narrowShareOfApprovals = dice.pick(0, 0, 50, 100) / 100.0;
     modeShare = dice.pick(0, 30, 100) / 100.0;
     leftToChance = dice.chance(0.5) ? RELATIONS : List.of();
     drawParts();
@@ -199,14 +201,14 @@ public final class OwnRules implements Workload {
     return dice.chance(0.6 * oddShare) ? dice.pick(List.of(Lines.values())) : Lines.ALL;
   }
 
-  /** A narrow one mostly leaves out one peer, or all but those that deal with this one. */
+  /** A narrow one leaves out some peers, or all but those that deal with this one. */
   private String export(String relation, String peer) {
-    if (!dice.chance(narrowShare)) {
+    if (!dice.chance(relation.equals("approved") ? narrowShareOfApprovals : narrowShare)) {
       return ".export %s.".formatted(relation);
     }
     List<String> admitted =
         dice.chance(0.5)
-            ? dice.shuffled(peers).subList(1, peers.size())
+            ? dice.shuffled(peers).subList(dice.between(1, peers.size() / 2), peers.size())
             : peers.stream().filter(other -> dealsWith(other, peer)).toList();
     return dice.chance(0.2)
         ? ""
