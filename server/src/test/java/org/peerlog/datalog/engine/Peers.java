@@ -70,6 +70,7 @@ import org.peerlog.peer.copy.ReaderPair;
 import org.peerlog.peer.copy.Readers;
 import org.peerlog.peer.copy.VersionAges;
 import org.peerlog.peer.disclosure.Guesses;
+import org.peerlog.supply.form.OriginFacts;
 import org.peerlog.supply.sweep.SweepGuard;
 
 /**
@@ -100,6 +101,7 @@ final class Peers {
   private BiPredicate<Integer, Integer> isCut = (_, _) -> false;
   private final List<Delivery> held = new ArrayList<>();
   private final List<Disclosures.Disclosure> disclosed = new ArrayList<>();
+  final List<String> slowQueries = new ArrayList<>();
   IntPredicate isLagging = _ -> false;
   private IntPredicate isCongested = _ -> false;
   private IntPredicate lacksOrigin = _ -> false;
@@ -717,6 +719,12 @@ final class Peers {
             () -> version < oldestVersion));
   }
 
+  OriginFacts originFacts() {
+    Peer origin = requireNonNull(directory.peer(0));
+    Snapshot latest = ((Reading.Ready) open(origin, new Pin.Latest())).snapshot();
+    return new OriginFacts(origin, latest, version -> open(origin, new Pin.Served(version)));
+  }
+
   private long latestVersionOf(Peer peer) {
     return restoredPeers.contains(peer.id()) ? 1 : latestVersion;
   }
@@ -802,6 +810,11 @@ final class Peers {
     @Override
     public int wireVersion(int other) {
       return wireVersion;
+    }
+
+    @Override
+    public void wasSlow(long query, String visits) {
+      slowQueries.add(visits);
     }
 
     @Override
