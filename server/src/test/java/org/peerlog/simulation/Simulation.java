@@ -291,7 +291,7 @@ final class Simulation {
     run.network.sealsOpenOnce = true;
     boolean keepsTables = choice.chance(0.4);
     boolean isBusy = choice.chance(0.25);
-    long older = choice.chance(0.25) ? choice.bits() & choice.bits() : 0;
+    long older = choice.chance(0.25) ? sparseBits(choice) : 0;
     for (SimulatedNode node : run.network.nodes) {
       node.kept = keepsTables ? new KeptDisk(run.scheduler, choice.split()) : null;
       node.busyPercent = () -> isBusy && choice.chance(0.7) ? 100 : 0;
@@ -315,6 +315,12 @@ final class Simulation {
     run.network.keyWatch = null; // The liar reads every frame, and passes on what it likes.
     Liar liar = run.addLiar(seed, choice.chance(0.5) ? Liar.Lie.ABOUT_CONSULTS : Liar.Lie.IN_WALKS);
     return run.run().plus(nights).plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /** About one in four is set. */
+  private static long sparseBits(Dice choice) {
+    long half = choice.bits();
+    return half & choice.bits();
   }
 
   /** Pulled walks, in which one node forges makers' calls to their certifiers, and the replies. */

@@ -66,7 +66,7 @@ public final class NeededCalls {
       switch (relation) {
         case "source" -> followBill(peer, state, subject);
         case "status", "certified" -> askCertifier(peer, state, subject);
-        case "approved", "opinion" -> follow(peer, state, "referred", "approved", subject);
+        case "approved", "opinion" -> refer(caller, peer, state, subject);
         default -> {}
       }
     }
@@ -120,6 +120,13 @@ public final class NeededCalls {
       }
       case PASSED_ON -> call(peer, certifier, "opinion", part);
     }
+  }
+
+  /** The second certifier's answers may go straight to the maker, so it must admit that too. */
+  private void refer(String maker, String peer, PeerState state, String subject) {
+    follow(peer, state, "referred", "approved", subject);
+    rows(state, "referred", subject)
+        .forEach(link -> calls.add(new Call(maker, link.get(2).toString(), "approved")));
   }
 
   private void follow(String peer, PeerState state, String links, String relation, String subject) {

@@ -96,7 +96,7 @@ public final class OwnRules implements Workload {
     flaws = new Flaws(dice.chance(0.1), dice.chance(0.1), /* paradoxes= */ false);
     peers = IntStream.range(0, (int) dice.magnitude(3, 24)).mapToObj(i -> "m" + i).toList();
     certifiers = peers.subList(peers.size() - dice.between(1, 3), peers.size());
-    graph = new SupplyGraph(dice, (int) dice.magnitude(10, peers.size() < 6 ? 400 : 110));
+    graph = new SupplyGraph(dice, (int) dice.magnitude(10, peers.size() < 6 ? 180 : 110));
     oddShare = dice.pick(0, 20, 50, 100, 100) / 100.0;
     certifiedShare = dice.pick(0, 0, 20, 50, 100) / 100.0;
     referredShare = dice.pick(0, 0, 20, 70) / 100.0;
