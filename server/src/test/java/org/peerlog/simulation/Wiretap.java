@@ -144,6 +144,7 @@ final class Wiretap {
   private long visits;
   private long longVisits;
   private long twinPolls;
+  private long asks;
   private long tableCalls;
   private long unopened;
   private long fingerprint;
@@ -194,6 +195,7 @@ final class Wiretap {
     twinPolls += message instanceof Message.Poll poll && poll.attempt() < 0 ? 1 : 0;
     if (message instanceof Visit visit) {
       visits++;
+      asks += visit.consults().asks().size();
       longVisits += visit.isLong() ? 1 : 0;
       offers.queries.add(visit.query());
       if (!visit.checks().isEmpty()) {
@@ -237,7 +239,7 @@ final class Wiretap {
   private boolean mustArrive(int from, Message message) {
     return switch (message) {
       case Message.Ledgered _ -> true;
-      case Visit visit -> visit.calls().length > 0;
+      case Visit visit -> visit.calls().length > 0 || !visit.consults().asks().isEmpty();
       case Message.Bundle bundle -> !bundle.sealedBatches().isEmpty() || bundle.letters().isEmpty();
       case Message.Report report ->
           report.consumed().length > 0
@@ -259,6 +261,10 @@ final class Wiretap {
 
   long twinPolls() {
     return twinPolls;
+  }
+
+  long asks() {
+    return asks;
   }
 
   long longVisits() {
