@@ -6,7 +6,9 @@ import org.peerlog.datalog.engine.kept.Likeness;
 import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.simulation.workload.Dice;
 
-/** One node's kept tables, on a disk that is slow to write, and may be small, full or damaged. */
+/**
+ * One node's kept tables, on a disk that is slow to write, and may be small, cold, full or damaged.
+ */
 final class KeptDisk {
   private final MemoryFiles files = new MemoryFiles();
   private final KeptStore.Settings settings;
@@ -22,6 +24,8 @@ final class KeptDisk {
     Map<String, Likeness> likenesses =
         dice.chance(0.2) ? Map.of("bom", like, "status", like) : Map.of();
     settings = new KeptStore.Settings(bytes, 1 << 17, dice.bits(), likenesses);
+    boolean isMemoryShort = settings.seed() % 4 == 0;
+    files.isCold = (name, page) -> isMemoryShort && (name.hashCode() + page + files.looks) % 3 == 0;
     files.onWake =
         () -> {
           if (!isAwake) {

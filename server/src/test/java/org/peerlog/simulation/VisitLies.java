@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.RecordEntries;
 import org.peerlog.datalog.engine.WalkEntries;
+import org.peerlog.datalog.engine.kept.DiskReads;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Link;
 import org.peerlog.datalog.engine.path.PathForgeries;
@@ -94,7 +95,7 @@ final class VisitLies {
       for (int size = held.nextGroup(), i = 0; i < size; i++) {
         Row binding = held.bindings()[i];
         long key = new ByteWriter(16).putVarint(held.peer()).putRow(binding).asRow().hash(seed);
-        if (origins.find(key, 0) instanceof byte[] record) {
+        if (origins.find(key, 0, new DiskReads(true)) instanceof byte[] record) {
           findings.addSame(RecordToken.of(binding, new Row(record, 0, record.length)));
         } else {
           findings.addOther();

@@ -5,8 +5,10 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,8 +33,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The folder of a node's {@link KeptStore}, and the thread that writes it. No file is mapped or
- * synced, and nobody waits for a write.
+ * The folder of a node's {@link KeptStore}, and the thread that writes it. No file is synced, and
+ * nobody waits for a write.
  */
 final class KeptFolder implements KeptFiles, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KeptFolder.class);
@@ -77,6 +79,16 @@ final class KeptFolder implements KeptFiles, AutoCloseable {
   @Override
   public long size(String name) {
     return folder.resolve(name).toFile().length();
+  }
+
+  /** The mapping is never touched, so a disk that fails can't raise a signal. */
+  @Override
+  public boolean isInMemory(String name, int offset, int length) {
+    try (var arena = Arena.ofConfined()) {
+      return channelOf(name).map(MapMode.READ_ONLY, offset, length, arena).isLoaded();
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Override

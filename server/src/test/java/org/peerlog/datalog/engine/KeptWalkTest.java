@@ -87,7 +87,7 @@ class KeptWalkTest {
                 rulesOf("1", "good", "") + tree.formatted("c"),
                 rulesOf("2", "good", "") + tree.formatted("b"))
             .keeping(new KeptStore(roomy, new MemoryFiles()));
-    three.asAuditor(AUDIT);
+    KeptCostTest.askOverSlowNetwork(three, AUDIT);
     three.tamper(this::note);
     Peers.Answer hurried = three.asAuditor(AUDIT);
     int heldAtFirst = visits.getFirst().held().length + visits.get(1).held().length;

@@ -20,8 +20,8 @@ final class BlockCache {
     }
   }
 
-  /** Fills the array from {@code at} on. Returns false if the file lacks those bytes. */
-  boolean read(Segment segment, int offset, byte[] into, int at) {
+  /** Fills the array from {@code at} on. Returns false if those bytes can't be had. */
+  boolean read(Segment segment, int offset, byte[] into, int at, DiskReads reads) {
     for (int done = 0; at + done < into.length; ) {
       int within = (offset + done) % BLOCK_BYTES;
       int start = offset + done - within;
@@ -29,7 +29,7 @@ final class BlockCache {
       long slot = HashCommon.mix(segment.serial) + start / BLOCK_BYTES;
       Block block = blocks[Math.floorMod(slot, blocks.length)];
       synchronized (block) {
-        if (!block.holds(segment, start, within + length)) {
+        if (!block.holds(segment, start, within + length, reads)) {
           return false;
         }
         System.arraycopy(block.bytes, within, into, at + done, length);
@@ -46,15 +46,16 @@ final class BlockCache {
     int length;
 
     /** Reads it if need be. */
-    boolean holds(Segment segment, int wantedStart, int wantedLength) {
+    boolean holds(Segment segment, int wantedStart, int wantedLength, DiskReads reads) {
       if (serial != segment.serial || start != wantedStart || length < wantedLength) {
+        int inFile = Math.min(BLOCK_BYTES, segment.written - wantedStart);
+        if (inFile < wantedLength || !reads.allows(files, segment.file, wantedStart, inFile)) {
+          return false;
+        }
         bytes = bytes.length == 0 ? new byte[BLOCK_BYTES] : bytes;
         serial = segment.serial;
         start = wantedStart;
-        length = Math.min(BLOCK_BYTES, segment.written - start);
-        if (length < wantedLength || !files.read(segment.file, start, bytes, length)) {
-          length = 0;
-        }
+        length = files.read(segment.file, start, bytes, inFile) ? inFile : 0;
       }
       return length >= wantedLength;
     }

@@ -9,6 +9,9 @@ public interface KeptFiles {
   /** 0 if it can't be told. */
   long size(String name);
 
+  /** Whether those bytes could be read now without the disk. It does not wait for the disk. */
+  boolean isInMemory(String name, int offset, int length);
+
   /** Returns whether all those bytes could be read. */
   boolean read(String name, int offset, byte[] into, int length);
 

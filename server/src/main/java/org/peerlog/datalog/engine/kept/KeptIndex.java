@@ -18,6 +18,10 @@ final class KeptIndex {
   static final long NOWHERE = 0;
 
   private static final int PLACE_BITS = SEGMENT_BITS + OFFSET_BITS;
+
+  /** Two keys that differ only in this bit lie side by side, so one load from memory has both. */
+  static final long NEIGHBOUR_BIT = 1L << PLACE_BITS;
+
   private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
   private static final int SHARDS = 256;
   private static final int LEAST_SLOTS = 8;

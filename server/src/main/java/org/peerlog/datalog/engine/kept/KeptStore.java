@@ -32,6 +32,10 @@ import org.peerlog.datalog.value.Row;
  * <p>Invariant: <b>nothing rests on what it returns.</b> A query works out the token from those
  * very bytes, and uses them only if their giver has the same. So it needs no sync and no checksum,
  * and loss, damage or a collision of keys costs only time.
+ *
+ * <p>A walk that {@linkplain DiskReads may not wait} never takes a record out of a night's files.
+ * If that is out of its reach, or has changed, it keeps a <i>day's copy</i> under another key. So
+ * an audit's records come to lie together, and the night's stay in the order that it reads them.
  */
 public final class KeptStore {
   private static final int SEGMENTS_IN_BUDGET = 128;
@@ -116,13 +120,22 @@ public final class KeptStore {
     return Digests.of(out);
   }
 
+  /** That of the records which a long walk of that shape is given. */
+  public Tenure tenureOfNight(WalkShape shape) {
+    String relation = shape.continuation().goal().relation();
+    boolean isShared =
+        likenessOf(shape) != null
+            || settings.likenesses.values().stream().anyMatch(it -> it.relation().equals(relation));
+    return isShared ? Tenure.NIGHT : Tenure.EXTRA;
+  }
+
   public @Nullable Likeness likenessOf(WalkShape shape) {
     return settings.likenesses.get(shape.continuation().goal().relation());
   }
 
   /** False if {@link #find} would surely give nothing. It does not read the disk. */
   public boolean mayHave(long key) {
-    return byNumber.get(KeptIndex.segmentOf(index.get(key))) != null;
+    return segmentOf(key) != null || segmentOf(dayCopyOf(key)) != null;
   }
 
   /** Starts the loads that finding those keys, with some bits flipped, will need. They overlap. */
@@ -131,7 +144,20 @@ public final class KeptStore {
   }
 
   /** A copy of that record, or of damaged bytes, after so many that are left for the caller. */
-  public byte @Nullable [] find(long key, int before) {
+  public byte @Nullable [] find(long key, int before, DiskReads reads) {
+    boolean hasCopy = !reads.mayWait && segmentOf(dayCopyOf(key)) != null;
+    return findExactly(hasCopy ? dayCopyOf(key) : key, before, reads);
+  }
+
+  private static long dayCopyOf(long key) {
+    return key ^ KeptIndex.NEIGHBOUR_BIT;
+  }
+
+  private @Nullable Segment segmentOf(long key) {
+    return byNumber.get(KeptIndex.segmentOf(index.get(key)));
+  }
+
+  private byte @Nullable [] findExactly(long key, int before, DiskReads reads) {
     long place = index.get(key);
     if (!(byNumber.get(KeptIndex.segmentOf(place)) instanceof Segment segment)) {
       return null;
@@ -139,27 +165,35 @@ public final class KeptStore {
     int offset = KeptIndex.offsetOf(place);
     byte[] head = new byte[KeptEntry.HEAD_BYTES];
     var entry = new KeptEntry(head);
-    if (!read(segment, offset, head, 0) || !entry.readHead() || entry.key != key) {
+    if (!read(segment, offset, head, 0, reads) || !entry.readHead() || entry.key != key) {
       return null;
     }
     byte[] bytes = new byte[before + entry.length];
-    return read(segment, offset + head.length, bytes, before) ? bytes : null;
+    if (!read(segment, offset + head.length, bytes, before, reads)) {
+      return null;
+    }
+    reads.foundRecord();
+    return bytes;
   }
 
-  /**
-   * Replaces the key's record, unless the disk is too far behind.
-   *
-   * @param isNight whether it is of a long walk, and should outlast the day's
-   */
-  public void keep(int asker, boolean isNight, long key, int giver, Row record) {
+  /** Replaces the key's record, unless the disk is too far behind. */
+  public void keep(int asker, Tenure tenure, long key, int giver, Row record, DiskReads reads) {
+    boolean isCopy =
+        !reads.mayWait && segmentOf(key) instanceof Segment own && own.owner.tenure() != Tenure.DAY;
+    if (!isCopy) {
+      index.put(dayCopyOf(key), KeptIndex.NOWHERE);
+    }
     if (record.length() > KeptEntry.MOST_RECORD_BYTES
-        || (find(key, 0) instanceof byte[] old && record.equals(new Row(old, 0, old.length)))) {
+        || (find(key, 0, reads) instanceof byte[] old
+            && record.equals(new Row(old, 0, old.length)))) {
       return;
     }
-    index.put(key, append(new Segment.Owner(asker, isNight), key, giver, record));
+    long under = isCopy ? dayCopyOf(key) : key;
+    index.put(under, append(new Segment.Owner(asker, tenure), under, giver, record));
   }
 
   public void forget(long key) {
+    index.put(dayCopyOf(key), KeptIndex.NOWHERE);
     index.put(key, KeptIndex.NOWHERE);
   }
 
@@ -235,7 +269,7 @@ public final class KeptStore {
     return null;
   }
 
-  private boolean read(Segment segment, int offset, byte[] into, int at) {
+  private boolean read(Segment segment, int offset, byte[] into, int at, DiskReads reads) {
     if (offset >= segment.written) {
       synchronized (this) {
         int from = offset - segment.written;
@@ -249,7 +283,7 @@ public final class KeptStore {
         }
       }
     }
-    return cache.read(segment, offset, into, at);
+    return cache.read(segment, offset, into, at, reads);
   }
 
   /** Returns its place. */
@@ -378,7 +412,7 @@ public final class KeptStore {
       makeRoom(0, NOBODY, segment.serial);
     }
     for (var entry = new KeptEntry(bytes); entry.next() && has(segment); ) {
-      Segment other = byNumber.get(KeptIndex.segmentOf(index.get(entry.key)));
+      Segment other = segmentOf(entry.key);
       if (entry.giver != NOBODY && (other == null || other.serial <= segment.serial)) {
         index.put(entry.key, KeptIndex.place(segment.number, entry.offset));
       }
@@ -393,7 +427,7 @@ public final class KeptStore {
       for (var entry = new KeptEntry(bytes); entry.next(); end = entry.end()) {
         if (givers.contains(entry.giver)) {
           if (index.get(entry.key) == KeptIndex.place(segment.number, entry.offset)) {
-            forget(entry.key);
+            index.put(entry.key, KeptIndex.NOWHERE);
           }
           KeptEntry.write(out, 0, NOBODY, new Row(new byte[entry.length], 0, entry.length));
         } else {

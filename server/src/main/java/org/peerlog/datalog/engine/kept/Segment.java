@@ -1,6 +1,7 @@
 package org.peerlog.datalog.engine.kept;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,11 @@ import org.peerlog.datalog.value.ByteWriter;
 /** One file of {@link KeptEntry}s, all of one asking peer. Its store's lock guards it. */
 final class Segment {
   /** Its first digit is the format, and a file with another name is deleted. */
-  private static final Pattern NAME = Pattern.compile("1-(\\d{1,18})-(\\d{1,9})\\.(day|night)");
+  private static final Pattern NAME =
+      Pattern.compile("1-(\\d{1,18})-(\\d{1,9})\\.(day|extra|night)");
 
   /** Whose records a segment has. */
-  record Owner(int asker, boolean isNight) {}
+  record Owner(int asker, Tenure tenure) {}
 
   /**
    * @param serial a later segment has a higher one
@@ -23,7 +25,9 @@ final class Segment {
       return parts.matches()
           ? new Name(
               Long.parseLong(parts.group(1)),
-              new Owner(Integer.parseInt(parts.group(2)), parts.group(3).equals("night")))
+              new Owner(
+                  Integer.parseInt(parts.group(2)),
+                  Tenure.valueOf(parts.group(3).toUpperCase(Locale.ROOT))))
           : null;
     }
   }
@@ -51,6 +55,6 @@ final class Segment {
     this.number = number;
     serial = name.serial;
     owner = name.owner;
-    file = "1-" + serial + "-" + owner.asker + (owner.isNight ? ".night" : ".day");
+    file = "1-" + serial + "-" + owner.asker + "." + owner.tenure.name().toLowerCase(Locale.ROOT);
   }
 }

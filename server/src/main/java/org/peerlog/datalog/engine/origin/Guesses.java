@@ -64,6 +64,10 @@ final class Guesses {
     return bytes;
   }
 
+  boolean isEmpty() {
+    return byKey.isEmpty();
+  }
+
   /** For that subgoal, which has that key. */
   @Nullable KeptRecord get(int number, long key) {
     return byKey.get(key) instanceof KeptRecord guess
@@ -107,7 +111,7 @@ final class Guesses {
     }
     makeDue(first, number);
     try {
-      for (List<KeptRecord> level = List.of(first); !level.isEmpty(); ) {
+      for (List<KeptRecord> level = List.of(first); !level.isEmpty() && table.isOpen(); ) {
         level = addCallsOf(level);
       }
     } catch (MalformedException _) {

@@ -5,9 +5,14 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.kept.DiskReads;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.kept.Likeness;
+import org.peerlog.datalog.engine.kept.Tenure;
 import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.WalkEntry;
 import org.peerlog.datalog.engine.wire.WalkShape;
@@ -33,7 +38,13 @@ final class KeptTable {
   private final KeptStore store;
   private final int asker;
   private final long seed;
+  private final Tenure tenureOfNight;
+  private final DiskReads reads;
+  private final KeptAllowance allowance;
   final boolean hasMinutes;
+
+  /** The keys of records that were not confirmed, which are replaced whatever the allowance. */
+  private final LongSet outdated = new LongOpenHashSet(0);
 
   /** The peers that no longer give a record which was kept. */
   private final IntSet withheld = new IntOpenHashSet(0);
@@ -49,10 +60,24 @@ final class KeptTable {
 
   private final ByteWriter made = new ByteWriter(0);
 
-  KeptTable(KeptStore store, int asker, WalkShape shape, boolean hasMinutes) {
+  /**
+   * @param mayTradeWorkForWait see {@link PullPolicy#mayTradeWorkForWait}
+   */
+  KeptTable(
+      KeptStore store,
+      int asker,
+      WalkShape shape,
+      boolean hasMinutes,
+      int nodes,
+      BooleanSupplier mayTradeWorkForWait) {
     this.store = store;
     this.asker = asker;
     this.hasMinutes = hasMinutes;
+    tenureOfNight = store.tenureOfNight(shape);
+    reads = new DiskReads(/* mayWait= */ hasMinutes);
+    // These are a night's walks, whatever their deadlines, and they gain by their bytes.
+    boolean isBulk = hasMinutes || store.likenessOf(shape) != null;
+    allowance = new KeptAllowance(nodes, () -> isBulk || mayTradeWorkForWait.getAsBoolean());
     seed = store.seedOf(asker, shape);
     likeness =
         store.likenessOf(shape) instanceof Likeness like && like.column() != Likeness.NO_COLUMN
@@ -88,16 +113,35 @@ final class KeptTable {
     }
   }
 
+  /** Whether it will find or keep any more records. */
+  boolean isOpen() {
+    return allowance.hasMore();
+  }
+
   boolean mayHave(long key) {
     return store.mayHave(key) || (likeness != null && store.mayHave(key ^ ownBits));
   }
 
   @Nullable KeptRecord find(long key, int peer, Row binding) {
-    byte[] bytes = store.find(key ^ ownBits, binding.length());
+    if (!isOpen()) {
+      return null;
+    }
+    byte[] bytes = store.find(key ^ ownBits, binding.length(), reads);
     if (bytes == null && make(key, binding, valueOf(peer))) {
       bytes = made.toArray();
     }
-    return bytes == null ? null : new KeptRecord(key, peer, binding, bytes);
+    if (bytes == null) {
+      return null;
+    }
+    allowance.spend();
+    return new KeptRecord(key, peer, binding, bytes);
+  }
+
+  /** Its giver has not confirmed it, and it is to be called. */
+  void refused(KeptRecord record) {
+    if (!hasMinutes) {
+      outdated.add(record.key);
+    }
   }
 
   /**
@@ -108,7 +152,11 @@ final class KeptTable {
   void given(int peer, Row subgoal, RecordEntry entry, int walkSize) {
     long key = keyOf(subgoal);
     if (entry.has(RecordEntry.MAY_KEEP)) {
-      keep(key, peer, entry.record(), hasMinutes && walkSize > NIGHT_RECORDS);
+      if (outdated.remove(key) || isOpen()) {
+        allowance.spend();
+        boolean isNight = hasMinutes && walkSize > NIGHT_RECORDS;
+        keep(key, peer, entry.record(), isNight ? tenureOfNight : Tenure.DAY);
+      }
     } else if (!entry.has(RecordEntry.FAILED) && mayHave(key)) {
       store.forget(key ^ ownBits);
       withheld.add(peer);
@@ -130,7 +178,7 @@ final class KeptTable {
     store.forget(record.key ^ ownBits);
   }
 
-  private void keep(long key, int peer, Row record, boolean isNight) {
+  private void keep(long key, int peer, Row record, Tenure tenure) {
     if (likeness != null
         && likeness.valueIn(record) instanceof Row value
         && make(key, Row.EMPTY, value)
@@ -138,10 +186,10 @@ final class KeptTable {
       store.forget(key ^ ownBits);
       if (!value.equals(valueOf(peer))) {
         values.put(peer, value.copy());
-        store.keep(asker, isNight, keyOfValue(peer), peer, value);
+        store.keep(asker, tenure, keyOfValue(peer), peer, value, reads);
       }
     } else {
-      store.keep(asker, isNight, key ^ ownBits, peer, record);
+      store.keep(asker, tenure, key ^ ownBits, peer, record, reads);
     }
   }
 
@@ -150,7 +198,7 @@ final class KeptTable {
     made.clear();
     return likeness != null
         && value.length() > 0
-        && store.find(key, 0) instanceof byte[] other
+        && store.find(key, 0, reads) instanceof byte[] other
         && likeness.writeWith(new Row(other, 0, other.length), value, made.putRaw(binding));
   }
 
@@ -160,7 +208,7 @@ final class KeptTable {
         : values.computeIfAbsent(
             peer,
             _ ->
-                store.find(keyOfValue(peer), 0) instanceof byte[] value
+                store.find(keyOfValue(peer), 0, reads) instanceof byte[] value
                     ? new Row(value, 0, value.length)
                     : Row.EMPTY);
   }

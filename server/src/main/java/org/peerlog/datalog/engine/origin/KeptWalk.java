@@ -111,12 +111,16 @@ final class KeptWalk implements Guesses.Host {
     if (!subgoals.mayBeKept(number)) {
       return false;
     }
+    if (!table.isOpen() && guesses.isEmpty()) {
+      subgoals.mustCall(number);
+      return false;
+    }
     long key = table.keyOf(subgoals.subgoal(number));
     if (!(guesses.get(number, key) instanceof KeptRecord guess)) {
       if (subgoals.untakenCount() > WIDE_WALK) {
         return false;
       }
-      if (!table.mayHave(key) || !host.takesVisits(node)) {
+      if (!table.isOpen() || !table.mayHave(key) || !host.takesVisits(node)) {
         subgoals.mustCall(number);
       } else {
         guesses.lookAheadFrom(number, key);
@@ -212,6 +216,8 @@ final class KeptWalk implements Guesses.Host {
       record.state = confirmed.get(i) ? State.CONFIRMED : State.REFUSED;
       if (record.number == KeptRecord.UNNEEDED && i >= examined) {
         guesses.addUnsent(node, record);
+      } else if (i < examined && !confirmed.get(i)) {
+        table.refused(record);
       }
     }
     for (int i = 0; i < visit.records.size() && isAwaited; i++) {

@@ -86,6 +86,75 @@ class KeptStoreTest {
   }
 
   @Test
+  void otherLongWalksNeverPushOutANightAndKeepWhatFits() {
+    fill(true, 0, 2000, 8);
+    for (int key = 2000; key < 20_000; key++) {
+      keep(Tenure.EXTRA, key, PADDING, new DiskReads(true));
+      settle();
+    }
+    store = open(BUDGET);
+    settle();
+
+    assertThat(found(0, 2000)).isEqualTo(2000);
+    assertThat(found(2000, 20_000)).isGreaterThan(2000);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void auditsReadNoColdPageAndLeaveTheNightItsRecords(int seed) {
+    store = open(64L * BUDGET);
+    var dice = new SplittableRandom(seed);
+    Map<Integer, String> ofNight = new HashMap<>();
+    Map<Integer, String> newest = new HashMap<>();
+    int hits = 0;
+    for (int step = 0; step < 30_000; step++) {
+      int key = dice.nextInt(6000);
+      String record = dice.nextInt(3) + PADDING;
+      if (step < 6000 || dice.nextInt(10) == 0) {
+        key = step < 6000 ? step : key;
+        keep(Tenure.NIGHT, key, record, new DiskReads(true));
+        ofNight.put(key, record);
+        newest.put(key, record);
+      } else if (dice.nextInt(100) == 0) {
+        int salt = dice.nextInt();
+        files.isCold = (name, page) -> (HashCommon.mix(name.hashCode() + page + salt) & 1) == 0;
+        store.maintain();
+      } else {
+        int coldReads = files.coldReads;
+        String found = find(key, new DiskReads(false));
+        assertThat(found).isIn(null, newest.get(key));
+        hits += found == null ? 0 : 1;
+        keep(Tenure.DAY, key, record, new DiskReads(false));
+        newest.put(key, record);
+        assertThat(files.coldReads).isEqualTo(coldReads);
+        assertThat(find(key)).isEqualTo(ofNight.get(key));
+      }
+      if (step % 500 == 0) {
+        store.maintain();
+      }
+    }
+    assertThat(hits).isGreaterThan(10_000);
+  }
+
+  @Test
+  void anAuditOfScatteredRecordsLooksAtFewBlocksAndThenHasThemTogether() {
+    store = open(64L * BUDGET);
+    fill(true, 0, 32_000, 8);
+    var first = new DiskReads(false);
+    for (int key = 0; key < 32_000; key += 32) {
+      if (find(key, first) == null) {
+        keep(Tenure.DAY, key, PADDING, first);
+      }
+    }
+    settle();
+    assertThat(files.looks).isLessThan(200);
+
+    var second = new DiskReads(false);
+    assertThat(IntStream.range(0, 1000).filter(i -> find(32 * i, second) != null).count())
+        .isGreaterThan(950);
+  }
+
+  @Test
   void aMakerThatFloodsItMakesRoomFromItsOwnRecords() {
     fill(true, 0, 2000, 8);
     IntStream.range(2000, 30_000).forEach(key -> keepNow(true, key, 99));
@@ -161,11 +230,28 @@ class KeptStoreTest {
 
   private void keep(int asker, boolean isNight, int key, int maker, String record) {
     byte[] bytes = record.getBytes(ISO_8859_1);
-    store.keep(asker, isNight, keyOf(key), maker, new Row(bytes, 0, bytes.length));
+    store.keep(
+        asker,
+        isNight ? Tenure.NIGHT : Tenure.DAY,
+        keyOf(key),
+        maker,
+        new Row(bytes, 0, bytes.length),
+        new DiskReads(true));
+  }
+
+  private void keep(Tenure tenure, int key, String record, DiskReads reads) {
+    byte[] bytes = record.getBytes(ISO_8859_1);
+    store.keep(0, tenure, keyOf(key), key % 8, new Row(bytes, 0, bytes.length), reads);
   }
 
   private @Nullable String find(int key) {
-    return store.find(keyOf(key), 0) instanceof byte[] bytes ? new String(bytes, ISO_8859_1) : null;
+    return find(key, new DiskReads(true));
+  }
+
+  private @Nullable String find(int key, DiskReads reads) {
+    return store.find(keyOf(key), 0, reads) instanceof byte[] bytes
+        ? new String(bytes, ISO_8859_1)
+        : null;
   }
 
   private long found(int from, int to) {

@@ -4,12 +4,21 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** A disk that outlasts its store, and that a test can fill and damage. */
 public final class MemoryFiles implements KeptFiles {
   public final SortedMap<String, byte[]> files = new TreeMap<>();
   public boolean isFull;
+
+  /** Of a file's name and a page's number, whether a read of it would wait for the disk. */
+  public BiPredicate<String, Integer> isCold = (_, _) -> false;
+
+  public int looks;
+  public int reads;
+  public int coldReads;
   public Runnable onWake = () -> {};
 
   /** Flips a bit of one file, cuts it short, loses it, or gives it another's bytes. */
@@ -43,7 +52,20 @@ public final class MemoryFiles implements KeptFiles {
   }
 
   @Override
+  public boolean isInMemory(String name, int offset, int length) {
+    looks++;
+    return !hasColdPage(name, offset, length);
+  }
+
+  private boolean hasColdPage(String name, int offset, int length) {
+    return IntStream.rangeClosed(offset / 4096, (offset + length - 1) / 4096)
+        .anyMatch(page -> isCold.test(name, page));
+  }
+
+  @Override
   public boolean read(String name, int offset, byte[] into, int length) {
+    reads++;
+    coldReads += hasColdPage(name, offset, length) ? 1 : 0;
     if (files.get(name) instanceof byte[] bytes && offset + length <= bytes.length) {
       System.arraycopy(bytes, offset, into, 0, length);
       return true;

@@ -1,0 +1,45 @@
+package org.peerlog.datalog.engine.origin;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many records one attempt may take from the kept tables, or add to them. To confirm a record
+ * takes more work than to copy it from its maker's cache, and an audit gains only the rounds and
+ * frames that it is spared. See journal/kept-tables-where-they-pay.md.
+ *
+ * <p>Invariant: an audit spends no more on records than about one visit to each node would cost,
+ * unless that shortens its wait with time that nobody else wants.
+ */
+final class KeptAllowance {
+  /** They take about as much more work as a visit's two frames do. */
+  static final int RECORDS_FOR_A_NODE = 32;
+
+  /** So many take under a millisecond. */
+  static final int LEAST_RECORDS = 256;
+
+  private long left;
+
+  /** It is asked once, and as late as may be, since a new engine has yet to learn the network. */
+  private @Nullable BooleanSupplier mayGoOn;
+
+  /**
+   * @param mayGoOn whether this attempt may have any number
+   */
+  KeptAllowance(int nodes, BooleanSupplier mayGoOn) {
+    left = Math.max(LEAST_RECORDS, (long) RECORDS_FOR_A_NODE * nodes);
+    this.mayGoOn = mayGoOn;
+  }
+
+  boolean hasMore() {
+    if (left <= 0 && mayGoOn != null) {
+      left = mayGoOn.getAsBoolean() ? Long.MAX_VALUE : 0;
+      mayGoOn = null;
+    }
+    return left > 0;
+  }
+
+  void spend() {
+    left--;
+  }
+}
