@@ -9,8 +9,8 @@ package org.peerlog.datalog.engine.kept;
  * more blocks than the records that it finds are worth. Any other record is missing for it.
  */
 public final class DiskReads {
-  static final int FREE_BLOCKS = 128;
-  static final int RECORDS_FOR_A_BLOCK = 4;
+  private static final int FREE_BLOCKS = 32;
+  private static final int RECORDS_FOR_A_BLOCK = 8;
 
   final boolean mayWait;
 
@@ -19,6 +19,11 @@ public final class DiskReads {
 
   public DiskReads(boolean mayWait) {
     this.mayWait = mayWait;
+  }
+
+  /** It may look at so many more blocks, whatever it finds in them. */
+  public void allowBlocks(int count) {
+    credit += (long) count * RECORDS_FOR_A_BLOCK;
   }
 
   void foundRecord() {

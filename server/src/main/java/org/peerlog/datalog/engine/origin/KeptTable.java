@@ -75,6 +75,7 @@ final class KeptTable {
     this.hasMinutes = hasMinutes;
     tenureOfNight = store.tenureOfNight(shape);
     reads = new DiskReads(/* mayWait= */ hasMinutes);
+    reads.allowBlocks(nodes); // Each node is a visit that may be spared.
     // These are a night's walks, whatever their deadlines, and they gain by their bytes.
     boolean isBulk = hasMinutes || store.likenessOf(shape) != null;
     allowance = new KeptAllowance(nodes, () -> isBulk || mayTradeWorkForWait.getAsBoolean());
