@@ -48,8 +48,8 @@ class KeptCostTest {
     confirmedIn(peers.asAuditor(AUDIT));
     long bytes = store.diskBytes();
 
-    assertThat(confirmedIn(peers.asAuditor(AUDIT))).isBetween(200L, 256L);
-    assertThat(store.diskBytes()).isEqualTo(bytes).isLessThan(256 * 64);
+    assertThat(confirmedIn(peers.asAuditor(AUDIT))).isBetween(50L, 64L);
+    assertThat(store.diskBytes()).isEqualTo(bytes).isLessThan(64 * 64);
   }
 
   @Test
@@ -59,7 +59,7 @@ class KeptCostTest {
 
     peers.setBusy(0, 90);
 
-    assertThat(confirmedIn(askOverSlowNetwork(peers, AUDIT))).isBetween(200L, 256L);
+    assertThat(confirmedIn(askOverSlowNetwork(peers, AUDIT))).isBetween(50L, 64L);
   }
 
   @Test
@@ -80,6 +80,24 @@ class KeptCostTest {
 
     assertThat(confirmedIn(peers.asAuditor(AUDIT))).isEqualTo(before - 1);
     assertThat(confirmedIn(peers.asAuditor(AUDIT))).isEqualTo(before);
+  }
+
+  @Test
+  void whatAnAuditFindsChangedServesTheNextNightToo() {
+    String large = TREE.replace("2048", "4096");
+    peers.write();
+    peers.changeStory('b', RULES + large.formatted("c") + "status(1, good).");
+    peers.changeStory('c', RULES + large.formatted("b") + "status(2, good).");
+    peers.deadline = Duration.ofMinutes(20);
+    confirmedIn(peers.asAuditor(AUDIT));
+    peers.write();
+    peers.changeStory('b', RULES + large.formatted("c") + "status(1, good). status(8191, bad).");
+    rows = List.of("1 b good", "2 c good", "8191 b bad");
+    peers.deadline = Duration.ofMinutes(1);
+    assertThat(confirmedIn(peers.asAuditor(PORTFOLIO))).isEqualTo(8190);
+    peers.deadline = Duration.ofMinutes(20);
+
+    assertThat(confirmedIn(peers.asAuditor(AUDIT))).isEqualTo(8191);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.peerlog.datalog.engine.origin;
 
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.wire.Pulling;
 
 /**
  * How many records one attempt may take from the kept tables, or add to them. To confirm a record
@@ -13,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeptAllowance {
   /** They take about as much more work as a visit's two frames do. */
-  static final int RECORDS_FOR_A_NODE = 32;
+  private static final int RECORDS_FOR_A_NODE = 32;
 
-  /** So many take under a millisecond. */
-  static final int LEAST_RECORDS = 256;
+  /** Among a few nodes, visits are full anyway, and only a small audit is spared any. */
+  private static final int LEAST_RECORDS = 64;
 
   private long left;
 
@@ -27,7 +28,7 @@ final class KeptAllowance {
    * @param mayGoOn whether this attempt may have any number
    */
   KeptAllowance(int nodes, BooleanSupplier mayGoOn) {
-    left = Math.max(LEAST_RECORDS, (long) RECORDS_FOR_A_NODE * nodes);
+    left = LEAST_RECORDS + (long) RECORDS_FOR_A_NODE * Math.max(0, nodes - Pulling.FEW_NODES);
     this.mayGoOn = mayGoOn;
   }
 

@@ -145,6 +145,11 @@ final class KeptTable {
     }
   }
 
+  /** False if {@link #given} would do nothing with that entry. */
+  boolean heeds(RecordEntry entry) {
+    return isOpen() || !outdated.isEmpty() || !entry.has(RecordEntry.MAY_KEEP);
+  }
+
   /**
    * Takes what a peer has given when it was asked for both parts of a subgoal.
    *
@@ -153,7 +158,11 @@ final class KeptTable {
   void given(int peer, Row subgoal, RecordEntry entry, int walkSize) {
     long key = keyOf(subgoal);
     if (entry.has(RecordEntry.MAY_KEEP)) {
-      if (outdated.remove(key) || isOpen()) {
+      boolean isOutdated = outdated.remove(key);
+      if (isOutdated) {
+        store.forget(key ^ ownBits); // Or a night would still guess at its former callees.
+      }
+      if (isOutdated || isOpen()) {
         allowance.spend();
         boolean isNight = hasMinutes && walkSize > NIGHT_RECORDS;
         keep(key, peer, entry.record(), isNight ? tenureOfNight : Tenure.DAY);
