@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.datalog.engine.kept.KeptStore;
+import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.engine.wire.Visit;
 
 /**
@@ -63,6 +66,24 @@ class FullTwinTest {
 
     assertThat(walk(wait).verdict().stats().attempts()).isOne();
     assertThat(visited).containsOnly(2);
+  }
+
+  @Test
+  void theNextNightBeginsWhereTheLastEndedThoughItsNodeHasRestarted() {
+    var files = new MemoryFiles();
+    var settings = new KeptStore.Settings(1 << 20, 1 << 20, 1, Map.of());
+    var store = new KeptStore(settings, files);
+    peers.keeping(store).setBusy(2, 100);
+    walk(15_000);
+    store.maintain();
+    store = new KeptStore(settings, files);
+    store.maintain();
+    peers.keeping(store).restartUnnoticed(0);
+    peers.setBusy(2, 0);
+    visited.clear();
+
+    assertThat(walk(100).verdict().stats().attempts()).isOne();
+    assertThat(visited).containsOnly(3);
   }
 
   @Test

@@ -388,6 +388,11 @@ public final class NightBenchmark {
     }
 
     @Override
+    public boolean isInMemory(String name, int offset, int length) {
+      return true;
+    }
+
+    @Override
     public boolean read(String name, int offset, byte[] into, int length) {
       use(keptReads, name, offset, length, true);
       return files.read(name, offset, into, length);

@@ -100,7 +100,7 @@ public final class NodeHealth {
   }
 
   /** Those that have given trouble of late. */
-  IntSet troubled(long now) {
+  private IntSet troubled(long now) {
     shunnedUntil.values().removeIf(until -> until <= now);
     return new IntOpenHashSet(shunnedUntil.keySet());
   }
@@ -113,6 +113,18 @@ public final class NodeHealth {
   /** Whether that twin is well, and has lately said that it could take much more work. */
   boolean hasTimeToSpare(int node, long now) {
     return twins.hasTimeToSpare(node, now) && !isSilent(node) && !troubled(now).contains(node);
+  }
+
+  /** Those too that a long walk has left, while they have a twin that is well. */
+  IntSet shunned(IntSet left, Directory directory, long now) {
+    IntSet shunned = troubled(now);
+    for (int node : left) {
+      int twin = twins.twinOf(node, directory);
+      if (twin != TwinLoads.NO_TWIN && !shunned.contains(twin)) {
+        shunned.add(node);
+      }
+    }
+    return shunned;
   }
 
   /** Those too that are busy, and that this query is to go round. */

@@ -34,13 +34,17 @@ final class RoutePlanner {
   private final int originPeer;
 
   /**
-   * Then it begins at its origin's usual copies, however busy. They have the tokens of what it has
-   * kept, and the others would have to work every record out. See journal/later-nights.md.
+   * Then it begins at the copies that its asker last used, however busy. They have the tokens of
+   * what it has kept, and the others would have to work every record out. See
+   * journal/later-nights.md.
    */
   final boolean hasMinutes;
 
-  /** By each node that it has left since, the twin that it has moved to; see {@link TwinWatch}. */
-  private final Int2IntMap moves = new Int2IntOpenHashMap(0);
+  /** Null unless it has minutes; see {@link TwinWatch}. */
+  private final @Nullable LeftTwins left;
+
+  /** The twins that this query has moved between. */
+  private final IntSet moved = new IntOpenHashSet(0);
 
   private final NodeHealth health;
   private final LongSet unavailable = new LongOpenHashSet(0);
@@ -68,6 +72,7 @@ final class RoutePlanner {
     this.query = query;
     originPeer = question.origin().id();
     hasMinutes = question.timeLeft().toMillis() > context.limits().longWalkMillis();
+    left = hasMinutes ? new LeftTwins(context.keptStore(), originPeer) : null;
     originNode = context.node();
     health = context.health();
   }
@@ -217,32 +222,24 @@ final class RoutePlanner {
 
   /** After a failed link, routes no longer go by load. */
   boolean mayMoveTo(int twin) {
-    return cuts.isEmpty()
-        && !moves.containsKey(twin)
-        && !moves.containsValue(twin)
-        && !lacksOriginAt(twin);
+    return cuts.isEmpty() && !moved.contains(twin) && !lacksOriginAt(twin);
   }
 
   /** Returns false, and changes nothing, if it may not. */
   boolean move(int from, int twin) {
-    if (from == originNode || !mayMoveTo(twin)) {
+    if (left == null || from == originNode || !mayMoveTo(twin)) {
       return false;
     }
-    moves.put(from, twin);
+    moved.add(from);
+    moved.add(twin);
+    left.move(from, twin);
     return true;
   }
 
   private IntSet shunned(long now) {
-    if (!hasMinutes) {
-      return health.shunned(query, load.expectsLoad(), context.directory(), now);
-    }
-    IntSet shunned = health.troubled(now);
-    for (Int2IntMap.Entry move : moves.int2IntEntrySet()) {
-      if (!shunned.contains(move.getIntValue())) {
-        shunned.add(move.getIntKey());
-      }
-    }
-    return shunned;
+    return left == null
+        ? health.shunned(query, load.expectsLoad(), context.directory(), now)
+        : health.shunned(left.nodes, context.directory(), now);
   }
 
   private @Nullable IntSet cover(IntSet down, List<Peer> called) {

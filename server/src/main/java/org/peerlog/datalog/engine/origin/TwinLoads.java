@@ -100,6 +100,11 @@ final class TwinLoads {
     return twins.containsKey(node);
   }
 
+  int twinOf(int node, Directory directory) {
+    follow(directory);
+    return twins.get(node) instanceof Twin twin ? twin.other : NO_TWIN;
+  }
+
   /** It is {@link #NO_TWIN} too unless that node is nearly full. */
   int twinOfFull(int node, Directory directory, long now) {
     follow(directory);
