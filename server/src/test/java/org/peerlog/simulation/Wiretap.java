@@ -143,6 +143,7 @@ final class Wiretap {
   private long sealed;
   private long visits;
   private long longVisits;
+  private long twinPolls;
   private long asks;
   private long tableCalls;
   private long unopened;
@@ -191,6 +192,7 @@ final class Wiretap {
       tableCalls++;
       offers.queries.add(calls.query());
     }
+    twinPolls += message instanceof Message.Poll poll && poll.attempt() < 0 ? 1 : 0;
     if (message instanceof Visit visit) {
       visits++;
       asks += visit.consults().asks().size();
@@ -255,6 +257,10 @@ final class Wiretap {
 
   long visits() {
     return visits;
+  }
+
+  long twinPolls() {
+    return twinPolls;
   }
 
   long asks() {
