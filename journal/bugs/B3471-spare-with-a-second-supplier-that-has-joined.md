@@ -18,4 +18,5 @@ Mending B3015 left it. No line of the spare's own audit names a supplier, and it
 The origin asks its own copy. `JoinedSuppliers` evaluates `bom` and `outside` there, with the member's own rules, at the verdict's version. `OriginFacts` opens that version, for this and for `StoredWaivers`.
 It does so only for a part of the origin's own that is said to be bought outside, where no line names the supplier. The query is unchanged, so no audit has another frame or row. If the copy can't read that version, the answer is incomplete. A rule of `outside` that asks another peer counts as having no answer.
 
+With 50,000 such spares on one core, `products` took 2.1 to 3.3 s, where it took 1.6 to 2.9 s, in three warm runs of each. Their assembly's audit took the same, and no count changed.
 `EveryReasonTest` draws a spare's suppliers at random, and failed without the fix. A customer of the spare can't read the seller's copy: that is [B3840](B3840-customer-waives-a-spare-whose-second-supplier-has-joined.md).
