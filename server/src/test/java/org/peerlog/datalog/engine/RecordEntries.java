@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
+import org.peerlog.datalog.engine.wire.SealedConsults;
 import org.peerlog.datalog.engine.wire.VisitReply;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
@@ -12,7 +13,14 @@ import org.peerlog.datalog.value.Row;
 
 /** The records of a visit's reply, as objects that a test can look at and alter. */
 public final class RecordEntries {
-  public record Call(int peer, Row binding) {}
+  /**
+   * @param peer with its mark, if it has one
+   */
+  public record Call(int peer, Row binding) {
+    public int callee() {
+      return peer & ~RecordEntry.UNCALLED;
+    }
+  }
 
   public record Entry(int flags, int place, Row answers, List<Call> calls) {
     @Override
@@ -63,6 +71,15 @@ public final class RecordEntries {
   }
 
   public static VisitReply with(VisitReply like, Row records, VisitReply.Paths paths) {
+    return with(like, records, paths, like.consults());
+  }
+
+  static VisitReply with(VisitReply like, SealedConsults.InReply consults) {
+    return with(like, like.records(), like.paths(), consults);
+  }
+
+  private static VisitReply with(
+      VisitReply like, Row records, VisitReply.Paths paths, SealedConsults.InReply consults) {
     return new VisitReply(
         like.query(),
         like.attempt(),
@@ -74,6 +91,7 @@ public final class RecordEntries {
         like.messages(),
         records,
         paths,
-        like.confirmations());
+        like.confirmations(),
+        consults);
   }
 }
