@@ -17,6 +17,7 @@ import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Missing;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.engine.path.PathSettings;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
@@ -124,6 +125,11 @@ record Judge(
     }
   }
 
+  /** The calls in a link's records can't be read from a frame, so a plain search judges those. */
+  private boolean mayHaveLockedRecords() {
+    return consortium.workload instanceof OwnRules && !tuning.paths().equals(PathSettings.OFF);
+  }
+
   private static boolean isDebt(Missing missing) {
     return missing.isUnreachable() || missing.reason() == Missing.Reason.DEADLINE;
   }
@@ -162,6 +168,7 @@ record Judge(
         audit.require(
             hasAnswered
                 || audit.node.kept != null
+                || mayHaveLockedRecords()
                 || wiretap.calls.mayHaveCalled(audit, peer.id())
                 || looksDown(peer, 0),
             "a peer that was never called is named",
