@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,84 @@ class ProbesTest {
 
     pass(5 * MINUTE);
     assertThat(unknown()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void besideQueriesLearningTakesATenthOfEachNodeAndStillFindsEveryLoop(long seed) {
+    start(seed, 10_000, _ -> true);
+    for (int loop = 0; loop < 5; loop++) {
+      var _ = bills.addLoop(0.25);
+    }
+    load(_ -> true);
+    nodes.forEach(node -> node.learningMillis = 20);
+    for (int window = 0; window < 150; window++) {
+      List<Long> before = nodes.stream().map(SimulatedNode::learningSteps).toList();
+      serve(4 * SECOND);
+      for (SimulatedNode node : nodes) {
+        // A tenth of 4 s is 20 steps, and the mapper and the prober may each be a slice ahead.
+        assertThat(node.learningSteps() - before.get(node.id)).isLessThanOrEqualTo(22);
+      }
+    }
+
+    assertThat(unknown()).isEmpty();
+  }
+
+  @Test
+  void besideQueriesTheProbesOfWritesGoTogether() {
+    start(13, 0, _ -> true);
+    load(_ -> true);
+    pass(HOUR);
+    int supplier =
+        IntStream.range(1, 40)
+            .filter(id -> peer(id).primary() != peer(0).primary())
+            .min()
+            .orElseThrow();
+    for (int write = 0; write < 40; write++) {
+      bills.addLine(bills.newPart(0), bills.newPart(supplier));
+      load(peer -> peer == 0);
+      serve(SECOND);
+    }
+    serve(10 * SECOND);
+
+    assertThat(nodes.get(peer(supplier).primary()).hints().count(Hints.Event.PROBES))
+        .isGreaterThanOrEqualTo(40);
+    assertThat(count(Hints.Event.FRAMES)).isBetween(4L, 6L);
+  }
+
+  @Test
+  void aReroutedLoopIsKnownInSecondsBesideQueriesToo() {
+    start(14, 1000, _ -> true);
+    List<Part> loop = bills.addLoop(0.25);
+    load(_ -> true);
+    pass(HOUR);
+    Part detour = bills.newPart(loop.get(4).maker());
+    bills.removeLine(loop.get(3), loop.get(4));
+    bills.addLine(loop.get(3), detour);
+    bills.addLine(detour, loop.get(5));
+    load(_ -> true);
+    serve(15 * SECOND);
+
+    assertThat(bills.partsOnLoops()).contains(detour);
+    assertThat(unknown()).isEmpty();
+  }
+
+  @Test
+  void aDenseGraphKeepsFewPaths() {
+    start(15, 0, _ -> true);
+    int width = 32;
+    List<Part> parts =
+        IntStream.range(0, 20 * width).mapToObj(i -> bills.newPart(i / width)).toList();
+    for (int i = 0; i < parts.size(); i++) {
+      int next = (i / width + 1) % 20 * width;
+      bills.addLine(parts.get(i), parts.get(next + 2 * i % width));
+      bills.addLine(parts.get(i), parts.get(next + (2 * i + 1) % width));
+    }
+    load(_ -> true);
+    pass(HOUR);
+    List<Link> links = nodes.stream().flatMap(node -> node.hints().links().stream()).toList();
+    assertThat(links).hasSize(2 * parts.size()).allMatch(Link::isWhole);
+    assertThat(links).filteredOn(Link::hasPath).hasSizeBetween(1, links.size() / 8);
   }
 
   @Test
@@ -235,6 +314,14 @@ class ProbesTest {
       if (peers.test(peer.id())) {
         history.write(isInstalled ? history.program() : Program.parse(rules), bills.facts(name));
       }
+    }
+  }
+
+  /** Meanwhile every node takes itself to be answering queries. */
+  private void serve(long time) {
+    for (long left = time; left > 0; left -= SECOND / 2) {
+      nodes.forEach(node -> node.hints().noteQuery());
+      pass(SECOND / 2);
     }
   }
 

@@ -51,6 +51,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   /** How busy it takes itself to be, since work takes no time here. */
   IntSupplier busyPercent = () -> 0;
 
+  /** What it is charged for each subgoal that a probe or a mapping reads. */
+  long learningMillis;
+
   /** The nodes that it takes to be of a release without visits. That may change at any time. */
   IntPredicate isOlder = _ -> false;
 
@@ -344,6 +347,15 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   @Override
   public long nowMillis() {
     return clockOffset + scheduler.now() / MILLISECOND;
+  }
+
+  @Override
+  public long workMillis() {
+    return nowMillis() + learningMillis * learningSteps();
+  }
+
+  long learningSteps() {
+    return hints.count(Hints.Event.PROBES) + hints.count(Hints.Event.VISITS);
   }
 
   @Override

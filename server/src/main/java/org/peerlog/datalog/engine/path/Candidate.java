@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ final class Candidate {
   private static final int LONGEST_PATH = 256;
   private static final int MOST_CALLERS = 16;
 
+  /** A query can afford to follow only a few paths in a dense graph. */
+  private static final int DENSE_PATHS_ONE_IN = 16;
+
   long mappedAt;
 
   private final LinkKey key;
@@ -38,6 +42,9 @@ final class Candidate {
   private final List<Caller> callers = new ArrayList<>(1);
   private final Map<Call, Boolean> hasReplied = new HashMap<>(2);
   private final Map<Call, LinkKey> successors = new LinkedHashMap<>(2);
+
+  /** The successors below which lies a long chain. */
+  private final Set<Call> longBranches = new HashSet<>(0);
 
   // The path, which starts with this subgoal. Once it has been told, it only grows at its end.
   private final IntList peers = new IntArrayList(1);
@@ -70,6 +77,7 @@ final class Candidate {
   void map(Set<Call> callees, long now) {
     hasReplied.keySet().retainAll(callees);
     successors.keySet().retainAll(callees);
+    longBranches.retainAll(callees);
     callees.forEach(callee -> hasReplied.put(callee, hasReplied.containsKey(callee)));
     backoff = Math.min(backoff + 1, Link.WHOLE - 1);
     mappedAt = now;
@@ -93,6 +101,9 @@ final class Candidate {
       return;
     }
     successors.put(reply.call(), itsKey);
+    if (reply.height() >= deep) {
+      longBranches.add(reply.call());
+    }
     List<SubgoalId> branch = new ArrayList<>(reply.path());
     branch.addFirst(new SubgoalId(reply.call().peer(), itsKey.id()));
     // The longest branch goes first, or large side branches would crowd the chain out of the path.
@@ -154,7 +165,9 @@ final class Candidate {
             Row.EMPTY,
             isWhole() ? Link.WHOLE : backoff,
             period);
-    return height == deep && ids.size() > Math.max(1, deep / 2) ? link.withPath(pathFrom(1)) : link;
+    return height == deep && ids.size() > Math.max(1, deep / 2) && (!isDense() || key.id() % DENSE_PATHS_ONE_IN == 0)
+        ? link.withPath(pathFrom(1))
+        : link;
   }
 
   /**
@@ -164,6 +177,11 @@ final class Candidate {
     return isLink()
         ? new MappingStep.Beyond(caller.id, subgoal, height, key, pathFrom(Math.max(1, known)))
         : new MappingStep.Beyond(caller.id, subgoal, height, null, List.of());
+  }
+
+  /** Long chains fork here, and too much lies below for a path to reach far along any. */
+  private boolean isDense() {
+    return longBranches.size() > 1 && ids.size() == LONGEST_PATH;
   }
 
   /** A check costs more than the few hops that it would save near the leaves. */

@@ -27,6 +27,7 @@ import org.peerlog.datalog.value.Row;
  */
 public final class Hints {
   private static final long PERIOD_MILLIS = 5 * 60 * 1000;
+  private static final long SERVING_MILLIS = 2000;
   private static final int LINK_OVERHEAD_BYTES = 160;
 
   /** What is counted for the metrics. */
@@ -70,6 +71,7 @@ public final class Hints {
   private volatile long[] filter = new long[1];
 
   private final LongAdder longVisits = new LongAdder();
+  private volatile long servedAt = Long.MIN_VALUE / 2;
 
   private int filtered;
   private long bytes;
@@ -137,6 +139,19 @@ public final class Hints {
   /** The node has answered a long walk, to which its probes give way. */
   public void noteLongVisit() {
     longVisits.increment();
+  }
+
+  /** The node works on a query, to which its probes and mappings give way. */
+  public void noteQuery() {
+    long now = wallMillis();
+    if (Math.abs(now - servedAt) > SERVING_MILLIS / 16) { // All workers share the field.
+      servedAt = now;
+    }
+  }
+
+  /** Whether it has lately. */
+  public boolean isServing() {
+    return Math.abs(wallMillis() - servedAt) < SERVING_MILLIS;
   }
 
   long takeLongVisits() {

@@ -21,10 +21,11 @@ public final class Learner {
   public Learner(Hints hints, MappingContext context, boolean isOnlyOne) {
     this.context = context;
     reader = new CallReader(hints.settings(), context);
-    mapper = new Mapper(hints, context, reader);
+    var pace = new Pace(hints, context);
+    mapper = new Mapper(hints, context, reader, pace);
     prober =
         isOnlyOne && hints.settings().probes() instanceof ProbeStarts starts
-            ? new Prober(hints, starts, context, reader, mapper)
+            ? new Prober(hints, starts, context, reader, mapper, pace)
             : null;
   }
 
@@ -51,10 +52,19 @@ public final class Learner {
   public void work() {
     long now = context.nowMillis();
     reader.logIfDue(now);
-    if (prober == null || mapper.wakesAt() <= now) {
+    if (mapper.wakesAt() <= now) {
       mapper.work();
-    } else {
+    } else if (prober != null) {
       prober.work();
+    }
+  }
+
+  /**
+   * A query's frame is leaving for that node, and the probes that have waited for it may go too.
+   */
+  public void sendAlong(int node) {
+    if (prober != null) {
+      prober.sendAlong(node);
     }
   }
 

@@ -65,6 +65,7 @@ public final class Mapper {
   private final Hints hints;
   private final MappingContext context;
   private final CallReader reader;
+  private final Pace pace;
   private final long mostCandidates;
 
   private final MappingOutbox outbox;
@@ -77,15 +78,17 @@ public final class Mapper {
   private long waitingBytes;
   private long visitsPaidAt = Long.MIN_VALUE;
   private long now;
+  private long sliceBegan;
   private int fuel;
 
   private record Frame(int sender, ByteReader steps, int bytes) {}
 
-  Mapper(Hints hints, MappingContext context, CallReader reader) {
+  Mapper(Hints hints, MappingContext context, CallReader reader, Pace pace) {
+    this.pace = pace;
     this.hints = hints;
     this.context = context;
     this.reader = reader;
-    this.outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS);
+    this.outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS, /* holdMillis= */ 0);
     this.mostCandidates = Math.max(1024, hints.settings().memoryBytes() / CANDIDATE_BYTES);
   }
 
@@ -99,15 +102,29 @@ public final class Mapper {
 
   /** When it next has work, which may be in the past, or {@link Long#MAX_VALUE}. */
   long wakesAt() {
-    return waitingBytes > 0 ? Long.MIN_VALUE : Math.min(outbox.dueAt(), nextSettlesAt());
+    long next = waitingBytes > 0 ? Long.MIN_VALUE : Math.min(outbox.dueAt(), nextSettlesAt());
+    return Math.max(next, pace.mapsAt());
   }
 
   /** Works for one slice. If that throws, only the step in hand is lost. */
   void work() {
     now = context.nowMillis();
+    sliceBegan = context.workMillis();
+    try {
+      runSlice();
+    } finally {
+      pace.mapped(now, context.workMillis() - sliceBegan);
+    }
+  }
+
+  private boolean mayGoOn() {
+    return fuel > 0 && context.workMillis() - sliceBegan < Pace.SLICE_MILLIS;
+  }
+
+  private void runSlice() {
     outbox.sendIfDue(now);
     fuel = SLICE_FUEL;
-    while (fuel > 0 && nextSettlesAt() <= now) {
+    while (mayGoOn() && nextSettlesAt() <= now) {
       fuel -= STEP_FUEL;
       if (settlesAt.pollFirstEntry().getKey().link(hints.period()) instanceof Link link) {
         keep(link);
@@ -150,7 +167,7 @@ public final class Mapper {
   }
 
   private void takeSteps() {
-    while (fuel > 0 && waiting.peek() instanceof Frame frame) {
+    while (mayGoOn() && waiting.peek() instanceof Frame frame) {
       fuel -= STEP_FUEL;
       if (MappingStep.next(frame.steps) instanceof MappingStep step) {
         take(frame.sender, step);

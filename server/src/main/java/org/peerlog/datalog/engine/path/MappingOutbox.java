@@ -1,9 +1,6 @@
 package org.peerlog.datalog.engine.path;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.value.ByteWriter;
 
@@ -20,32 +17,56 @@ final class MappingOutbox {
   private final Hints hints;
   private final MappingContext context;
   private final long longestWaitMillis;
-  private final SequencedMap<Integer, ByteWriter> drafts = new LinkedHashMap<>();
+  private final long holdMillis;
+  private final Int2ObjectLinkedOpenHashMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>();
   private long dueAt = Long.MAX_VALUE;
 
-  MappingOutbox(Hints hints, MappingContext context, long longestWaitMillis) {
+  private record Draft(ByteWriter steps, long begunAt) {}
+
+  /**
+   * @param holdMillis while the node serves queries, a frame waits so long for more steps. In the
+   *     second half of that it may {@linkplain #sendAlong share a query's packet}.
+   */
+  MappingOutbox(Hints hints, MappingContext context, long longestWaitMillis, long holdMillis) {
     this.hints = hints;
     this.context = context;
     this.longestWaitMillis = longestWaitMillis;
+    this.holdMillis = holdMillis;
   }
 
   void add(int node, MappingStep step, long now) {
-    ByteWriter draft = drafts.computeIfAbsent(node, _ -> new ByteWriter(256));
-    step.writeTo(draft);
-    dueAt = Math.min(dueAt, now + gapMillis());
-    if (draft.size() > FULL_BYTES) {
+    if (drafts.isEmpty()) {
+      dueAt = now + gapMillis();
+    }
+    Draft draft = drafts.computeIfAbsent(node, _ -> new Draft(new ByteWriter(256), now));
+    step.writeTo(draft.steps);
+    if (draft.steps.size() > FULL_BYTES) {
       sendTo(node);
     }
   }
 
   long dueAt() {
-    return drafts.isEmpty() ? Long.MAX_VALUE : dueAt;
+    if (drafts.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return hints.isServing()
+        ? Math.max(dueAt, drafts.get(drafts.firstIntKey()).begunAt + holdMillis)
+        : dueAt;
   }
 
   void sendIfDue(long now) {
     if (dueAt() <= now) {
-      sendTo(drafts.firstEntry().getKey());
-      dueAt = drafts.isEmpty() ? Long.MAX_VALUE : now + gapMillis();
+      sendTo(drafts.firstIntKey());
+      dueAt = now + gapMillis();
+    }
+  }
+
+  /** Another frame is leaving for that node, so one more costs no packet and wakes nobody. */
+  void sendAlong(int node) {
+    if (drafts.get(node) instanceof Draft draft
+        && context.nowMillis() - draft.begunAt >= holdMillis / 2
+        && context.canSendTo(node)) {
+      sendTo(node);
     }
   }
 
@@ -54,9 +75,9 @@ final class MappingOutbox {
   }
 
   private void sendTo(int node) {
-    ByteWriter draft = requireNonNull(drafts.remove(node));
+    Draft draft = drafts.remove(node);
     if (context.canSendTo(node)) {
-      context.send(node, new Message.Mapping(draft.toArray()));
+      context.send(node, new Message.Mapping(draft.steps.toArray()));
       hints.counter(Hints.Event.FRAMES).increment();
     }
   }

@@ -121,6 +121,10 @@ final class ProbeRounds {
     }
   }
 
+  int roundsSinceLoad() {
+    return roundsSinceLoad;
+  }
+
   boolean hasWork() {
     return !written.isEmpty() || round != null;
   }

@@ -33,9 +33,6 @@ import org.peerlog.datalog.value.Value;
 final class Prober {
   private static final int SLICE_FUEL = 1024;
 
-  /** Most keys are cold, and fuel does not count the wait for the disk. */
-  private static final long SLICE_MILLIS = 2;
-
   /** What a probe's step costs, besides its evaluation. Passing a key of a round costs one. */
   private static final int STEP_FUEL = 8;
 
@@ -49,14 +46,10 @@ final class Prober {
 
   private static final int WIDE_ONE_IN = 16;
 
-  /** For each millisecond of work it rests so many: a third of a core, or less beside queries. */
-  private static final int REST = 2;
-
-  private static final int REST_WHEN_BUSY = 15;
-  private static final int BUSY_PERCENT = 60;
-
   /** A probe gains nothing by haste, so its frames are few and large. */
   private static final long LONGEST_WAIT_MILLIS = 4000;
+
+  private static final long HOLD_MILLIS = 8000;
 
   /** Each visit of a long walk makes it night for so long. One such walk barely does. */
   private static final long NIGHT_MILLIS_PER_VISIT = 200;
@@ -73,6 +66,7 @@ final class Prober {
   private final MappingContext context;
   private final CallReader reader;
   private final Mapper mapper;
+  private final Pace pace;
   private final MappingOutbox outbox;
   private final ProbeQueue waiting;
   private final int deep;
@@ -84,21 +78,29 @@ final class Prober {
   private Iterator<Link> toRenew = Collections.emptyIterator();
   private int renewedIn;
   private long lookAt;
-  private long restsUntil = Long.MIN_VALUE;
   private long nightEndsAt = Long.MIN_VALUE;
   private long pausesUntil = Long.MIN_VALUE;
   private long now;
   private long chance;
   private int fuel;
 
+  /** The latest round that this slice has taken a key of. */
+  private int roundOfSlice;
+
   Prober(
-      Hints hints, ProbeStarts starts, MappingContext context, CallReader reader, Mapper mapper) {
+      Hints hints,
+      ProbeStarts starts,
+      MappingContext context,
+      CallReader reader,
+      Mapper mapper,
+      Pace pace) {
+    this.pace = pace;
     this.hints = hints;
     this.starts = starts;
     this.context = context;
     this.reader = reader;
     this.mapper = mapper;
-    outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS);
+    outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS, HOLD_MILLIS);
     waiting =
         new ProbeQueue(Math.clamp(hints.settings().memoryBytes() / PROBE_BYTES, 1024, 1 << 17));
     deep = hints.settings().deep();
@@ -119,7 +121,7 @@ final class Prober {
 
   long wakesAt() {
     boolean hasWork = !waiting.isEmpty() || !due.isEmpty() || toRenew.hasNext();
-    long workAt = hasWork ? Math.max(restsUntil, mapper.mayBeginAt()) : Long.MAX_VALUE;
+    long workAt = hasWork ? Math.max(pace.probesAt(), mapper.mayBeginAt()) : Long.MAX_VALUE;
     return Math.max(pausesUntil, Math.min(Math.min(outbox.dueAt(), lookAt), workAt));
   }
 
@@ -136,21 +138,28 @@ final class Prober {
     if (lookAt <= now) {
       look();
     }
-    if (now < restsUntil) {
+    if (now < pace.probesAt()) {
       return;
     }
     long began = context.workMillis();
     try {
       fuel = SLICE_FUEL;
+      roundOfSlice = 0;
       while (fuel > 0
-          && context.workMillis() - began < SLICE_MILLIS
+          && context.workMillis() - began < Pace.SLICE_MILLIS
           && mapper.mayBeginAt() <= now
           && takeStep()) {
         fuel -= 1 + reader.takeFuel();
       }
     } finally {
-      int rest = context.busyPercent() < BUSY_PERCENT ? REST : REST_WHEN_BUSY;
-      restsUntil = context.nowMillis() + rest * (context.workMillis() - began);
+      pace.probed(now, context.workMillis() - began, roundOfSlice);
+    }
+  }
+
+  /** See {@link MappingOutbox#sendAlong}. */
+  void sendAlong(int node) {
+    if (nightEndsAt <= now) {
+      outbox.sendAlong(node);
     }
   }
 
@@ -210,6 +219,7 @@ final class Prober {
     if (own.pollWritten() instanceof Value key) {
       follow(callOf(peer, Row.of(key)), null, 0, wide, /* isOfARound= */ false);
     } else {
+      roundOfSlice = Math.max(roundOfSlice, own.roundsSinceLoad());
       own.advance(
           now,
           key -> {

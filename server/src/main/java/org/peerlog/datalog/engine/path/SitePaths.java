@@ -121,6 +121,7 @@ public final class SitePaths {
 
   /** Describes the message whose calls come next, and so many hops lie behind it. */
   public void beginMessage(int hops, int bytes, long query) {
+    hints.noteQuery();
     int spacing = isDeep(hops - 2 * HOPS_PER_MAPPING) ? HOPS_PER_LATER_MAPPING : HOPS_PER_MAPPING;
     deepCallsLeft =
         mappingsLeft > 0 && isDeep(hops) && (hops + query) % spacing == 0
@@ -184,10 +185,13 @@ public final class SitePaths {
     if (id != null && !host().arrives(search, new SubgoalId(call.peer(), id))) {
       return null;
     }
-    if (id != null && hints.find(call) instanceof Link link && link.hasPath()) {
+    if (id != null && hints.find(call) instanceof Link link && (link.hasPath() || link.isWhole())) {
       if (hints.hasExpired(link)) {
         askMapper(call);
         return null;
+      }
+      if (!link.hasPath()) {
+        return null; // It was given up, and another mapping would end the same way.
       }
       long forks = Math.max(1, link.successors().size());
       pathBytesLeft -= link.path().length() * forks * forks;

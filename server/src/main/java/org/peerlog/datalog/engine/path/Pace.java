@@ -1,0 +1,69 @@
+package org.peerlog.datalog.engine.path;
+
+/**
+ * Says when a node's mapper and its prober may work again. See journal/probes-yield.md.
+ *
+ * <p>Invariant: while the node serves queries, the two together take at most a tenth of one worker,
+ * give or take a slice, whoever began the probes and the mappings. Time is charged by the clock,
+ * which also counts the wait for a cold disk.
+ */
+final class Pace {
+  /** A query that comes waits for the slice. */
+  static final long SLICE_MILLIS = 2;
+
+  // Each is the time that must pass for one millisecond of work.
+  private static final int IDLE_PROBING = 3;
+  private static final int PROBING = 20;
+  private static final int MAPPING = 10;
+
+  /** On a worker that is so busy, both take half as much. */
+  private static final int BUSY_PERCENT = 60;
+
+  /** The first round finds nearly every loop, so each of the next few yields twice as much. */
+  private static final int MOST_DOUBLINGS = 3;
+
+  private final Hints hints;
+  private final MappingContext context;
+  private long mapsAt = Long.MIN_VALUE;
+  private long probesAt = Long.MIN_VALUE;
+
+  Pace(Hints hints, MappingContext context) {
+    this.hints = hints;
+    this.context = context;
+  }
+
+  long mapsAt() {
+    return mapsAt;
+  }
+
+  long probesAt() {
+    return probesAt;
+  }
+
+  /** Probes pay for it too, since a loop that has been found is worth more than the search. */
+  void mapped(long beganAt, long millis) {
+    if (millis > 0 && hints.isServing()) {
+      long due = millis * MAPPING * (isBusy() ? 2 : 1);
+      mapsAt = beganAt + due;
+      probesAt = Math.max(probesAt, beganAt) + due;
+    }
+  }
+
+  /**
+   * @param round since its peer's load, from 0, of the keys that the slice began probes at
+   */
+  void probed(long beganAt, long millis, int round) {
+    long factor =
+        hints.isServing()
+            ? (isBusy() ? 2L : 1L) * PROBING << Math.min(round, MOST_DOUBLINGS)
+            : isBusy() ? PROBING : IDLE_PROBING;
+    probesAt = beganAt + millis * factor;
+    if (hints.isServing()) {
+      mapsAt = Math.max(mapsAt, beganAt + millis * MAPPING);
+    }
+  }
+
+  private boolean isBusy() {
+    return context.busyPercent() >= BUSY_PERCENT;
+  }
+}
