@@ -148,7 +148,7 @@ class ProbesTest {
     pass(HOUR);
     List<Link> links = nodes.stream().flatMap(node -> node.hints().links().stream()).toList();
     assertThat(links).hasSize(2 * parts.size()).allMatch(Link::isWhole);
-    assertThat(links).filteredOn(Link::hasPath).hasSizeBetween(1, links.size() / 8);
+    assertThat(links.stream().filter(Link::hasPath).count()).isBetween(1L, links.size() / 8L);
   }
 
   @Test

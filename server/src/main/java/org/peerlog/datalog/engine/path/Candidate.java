@@ -165,7 +165,9 @@ final class Candidate {
             Row.EMPTY,
             isWhole() ? Link.WHOLE : backoff,
             period);
-    return height == deep && ids.size() > Math.max(1, deep / 2) && (!isDense() || key.id() % DENSE_PATHS_ONE_IN == 0)
+    return height == deep
+            && ids.size() > Math.max(1, deep / 2)
+            && (!isDense() || key.id() % DENSE_PATHS_ONE_IN == 0)
         ? link.withPath(pathFrom(1))
         : link;
   }
