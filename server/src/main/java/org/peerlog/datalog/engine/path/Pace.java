@@ -53,13 +53,12 @@ final class Pace {
    * @param round since its peer's load, from 0, of the keys that the slice began probes at
    */
   void probed(long beganAt, long millis, int round) {
-    long factor =
-        hints.isServing()
-            ? (isBusy() ? 2L : 1L) * PROBING << Math.min(round, MOST_DOUBLINGS)
-            : isBusy() ? PROBING : IDLE_PROBING;
-    probesAt = beganAt + millis * factor;
     if (hints.isServing()) {
+      int doublings = Math.min(round, MOST_DOUBLINGS) + (isBusy() ? 1 : 0);
+      probesAt = beganAt + ((millis * PROBING) << doublings);
       mapsAt = Math.max(mapsAt, beganAt + millis * MAPPING);
+    } else {
+      probesAt = beganAt + millis * (isBusy() ? PROBING : IDLE_PROBING);
     }
   }
 
