@@ -22,7 +22,7 @@
  *
  * <p>So a query only makes sooner some calls that it would have made anyway, whatever a path says.
  *
- * <p>The {@code Learner} finds the paths. Its {@code Prober} looks for loops when the node is idle.
+ * <p>The {@code Learner} finds the paths. Its {@code Prober} looks for loops, at its {@code Pace}.
  * A probe or a call that comes after many hops has the {@code Mapper} follow the tail calls below
  * it. Each {@code Candidate} on the way then works out its path.
  *
