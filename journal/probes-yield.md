@@ -25,23 +25,44 @@ To stand in for full size, a step costs as much more as the graph is smaller. Th
 
 **Audits beside the later rounds.** 100 million facts at 2 ms a step, 20 µs a frame and 150 a packet. After 100 idle seconds came 1,500 new audits at 200 a second. No answer was wrong.
 
-LATTABLE
+Each cell has before and after.
+
+| seed | p50, ms | p99, ms | the mean node, % busy | frames an audit | of those, for learning | probes' steps |
+|---|---|---|---|---|---|---|
+| 81 | 553 → 569 | 1,223 → 1,258 | 36 → 20 | 1,119 → 1,082 | 55 → 14 | 287,085 → 35,358 |
+| 82 | 664 → 538 | 1,490 → 1,609 | 37 → 21 | 1,209 → 1,123 | 74 → 24 | 243,975 → 30,897 |
+| 83 | 501 → 514 | 1,113 → 1,060 | 34 → 19 | 1,077 → 1,045 | 46 → 11 | 266,397 → 30,019 |
 
 **Loops known, with every node serving from the start.** Each row is one run.
 
 | | 2 min | 3 min | 5 min | 10 min | 15 min | of | before, with no queries |
 |---|---|---|---|---|---|---|---|
 | 200 million facts, 30 µs a step (with mappings held, as below) | 2,350 | 2,360 | | | | 2,360 | 2,354 at 30 s |
-| many loops, which writes break | | 3,144 | 3,149 | | | 3,152 | 3,148 at 2 min |
+| many loops, which writes break | 3,100 | 3,144 | 3,149 | | | 3,152 | 3,148 at 2 min |
 | the stand-in for full size: 200 million at 1 ms | | | 2,040 | 2,323 | 2,353 | 2,360 | 2,356 at 2 min |
 
 So the goals of 5 and 15 minutes hold, the second with little to spare. **What it costs:** on serving nodes, loops are learnt four to seven times as slowly, and a loop that a write closes for the first time takes a minute or two, unless an audit meets it first.
 
 ## What failed, and what is left
 
-- **Holding a mapping's frames for 200 ms** saved about a fifth of the frames of the first learning. But loops that writes had broken then stayed unknown for longer: 24 of 3,152 at five minutes, against 3.
+- **Holding a mapping's frames for 200 ms** saved an eighth of the frames of the first two minutes. But loops that writes had broken then stayed unknown for longer: 24 of 3,152 at five minutes, against 3.
 - **No paths at all in a dense graph** failed `LoopHopsTest`, in which a few of them are to be used.
 - **Giving up a dense graph before it has been visited** was not built. A limit for each mapping does nothing, since hundreds begin at once, and each stops at its neighbours' candidates. A cost for each fork also ends the loops whose every part forks. So the braid is still visited, within the share.
 - **The caches.** Steps already pass by the cache of expansions, and scans by all of the store's. A step's lookup still goes through the store's cache of scans, on purpose: its misses are what has the hash index built before the first audit. The kernel's cache was not measured.
 - **Audits still ask for about one mapping each,** from deep parts above known loops. That is now most of what learning costs by day.
 - **We expected a better p99, and the model shows none.** In it a visit waits for one slice at most, so probes cost it CPU but little time. Whether a cold disk or a withheld core makes them the tail, only real machines can say. So a walk of a second or more now logs its eight slowest visits (`VisitTimes`).
+
+## Probes from products alone
+
+[B3226](bugs/B3226-probes-tell-suppliers-of-unannounced-designs.md) asks that a member's probes show only what its portfolio would. We built that: a member that lists products starts only from those, and from its links, which others' calls have made. A write inside a product climbs to it. Its tests pass, and it is **held back,** for what it costs.
+
+| 40 million facts, seed 91, one run of 600 new audits at 100 a second | loops known at 60 s | p50 / p90 / p99, ms | frames an audit |
+|---|---|---|---|
+| members list no products, so all assemblies start | 472 of 472 | 347 / 502 / 642 | 1,116 |
+| each lists its share of 5,000, as under the standard rules | 11 of 472 | 379 / 2,386 / 2,837 | 1,384 |
+
+In Keelworks no part of a loop lies under its own maker's products, and a probe from a product ends at the first fork. Only the customers' bills know that the part is sold, and the benchmark's members list no shipments of it.
+
+To get learning back, a part that a probe has reached must itself count as announced, and send on all its lines, once. A plain search of 200 million facts (seed 71) counts what that would take: 10.6 million parts, and 8.9 million lines between members. That is about two rounds, all of which must end before the loops are known, where one round now does.
+It reaches 2,295 of the 2,360 loops, and 97% is not enough for a p99. The busiest supplier is sent 601,000, so 24 million at full size, and a probe that it drops loses all that is below. So it needs a mark for each part, credits between nodes, and a retry for members that load late. We did not build it.
+A sample of the calls that a night makes could also start probes. That would show nothing new, but teaches only after the first night.

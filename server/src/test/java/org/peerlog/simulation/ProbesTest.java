@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.path.Hints;
@@ -99,11 +100,7 @@ class ProbesTest {
     start(13, 0, _ -> true);
     load(_ -> true);
     pass(HOUR);
-    int supplier =
-        IntStream.range(1, 40)
-            .filter(id -> peer(id).primary() != peer(0).primary())
-            .min()
-            .orElseThrow();
+    int supplier = supplierOnAnotherNode();
     for (int write = 0; write < 40; write++) {
       bills.addLine(bills.newPart(0), bills.newPart(supplier));
       load(peer -> peer == 0);
@@ -149,6 +146,56 @@ class ProbesTest {
     List<Link> links = nodes.stream().flatMap(node -> node.hints().links().stream()).toList();
     assertThat(links).hasSize(2 * parts.size()).allMatch(Link::isWhole);
     assertThat(links.stream().filter(Link::hasPath).count()).isBetween(1L, links.size() / 8L);
+  }
+
+  /** Only member 0 starts probes, so a supplier that reads anything has been sent a number. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(id = "B3226", cause = "probes start from every assembly")
+  void aDesignThatIsInNoProductIsShownToNoSupplierUntilItIsListed(boolean isWrittenLater) {
+    start(16, 0, node -> node == peer(0).primary());
+    int supplier = supplierOnAnotherNode();
+    Hints suppliers = nodes.get(peer(supplier).primary()).hints();
+    bills.addProduct(bills.newPart(0));
+    if (isWrittenLater) {
+      load(_ -> true);
+      pass(HOUR);
+    }
+    Part design = bills.newPart(0);
+    Part inside = bills.newPart(0);
+    bills.addLine(design, inside);
+    bills.addLine(inside, bills.newPart(supplier));
+    load(_ -> true);
+    pass(HOUR);
+    assertThat(suppliers.count(Hints.Event.PROBES)).isZero();
+
+    bills.addProduct(design);
+    load(_ -> true);
+    pass(15 * SECOND);
+    assertThat(suppliers.count(Hints.Event.PROBES)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void loopsThroughProductsAreFoundAlsoWhenAWriteInsideOneClosesThem(long seed) {
+    start(seed, 1000, _ -> true);
+    List<Part> first = bills.addLoop(0.25);
+    List<Part> second = bills.addLoop(0.25);
+    first.forEach(bills::addProduct);
+    second.forEach(bills::addProduct);
+    bills.removeLine(second.get(0), second.get(1));
+    Part inside = bills.newPart(0);
+    bills.addLine(second.get(0), inside);
+    load(_ -> true);
+    pass(5 * MINUTE);
+    assertThat(bills.partsOnLoops()).containsAll(first);
+    assertThat(unknown()).isEmpty();
+
+    pass(HOUR);
+    bills.addLine(inside, second.get(1));
+    load(_ -> true);
+    pass(15 * SECOND);
+    assertThat(second).allMatch(part -> linksOf(peer(part).primary(), part).getFirst().isWhole());
   }
 
   @Test
@@ -323,6 +370,13 @@ class ProbesTest {
       nodes.forEach(node -> node.hints().noteQuery());
       pass(SECOND / 2);
     }
+  }
+
+  private int supplierOnAnotherNode() {
+    return IntStream.range(1, 40)
+        .filter(id -> peer(id).primary() != peer(0).primary())
+        .min()
+        .orElseThrow();
   }
 
   private void pass(long time) {

@@ -22,6 +22,7 @@ public final class BillsWithLoops implements Workload {
 
   private final Dice dice;
   private final Map<Part, Set<Part>> components = new LinkedHashMap<>();
+  private final Set<Part> products = new LinkedHashSet<>();
 
   /** One part, whose number no other member uses. */
   public record Part(String name, int maker) {}
@@ -34,6 +35,10 @@ public final class BillsWithLoops implements Workload {
     var part = new Part("part-" + components.size(), maker);
     components.put(part, new LinkedHashSet<>());
     return part;
+  }
+
+  public void addProduct(Part part) {
+    products.add(part);
   }
 
   public void addLine(Part assembly, Part component) {
@@ -123,6 +128,8 @@ public final class BillsWithLoops implements Workload {
         """;
     return """
     .decl bom(assembly: text, part: text, supplier: text).
+    .index bom(part).
+    .decl product(id: text).
     .decl renumbered(old: text, new: text).
     .mode source(+, ?, ?).
     source(A, P, S) :- line(A, P, S).
@@ -146,6 +153,9 @@ public final class BillsWithLoops implements Workload {
             }
           }
         });
+    products.stream()
+        .filter(part -> part.maker == maker)
+        .forEach(part -> facts.add(fact("product", part.name)));
     return facts;
   }
 
