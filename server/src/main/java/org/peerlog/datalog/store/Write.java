@@ -1,5 +1,6 @@
 package org.peerlog.datalog.store;
 
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,16 @@ public sealed interface Write {
       long epoch,
       @Nullable Program rules,
       Set<String> relationsRead,
-      @Nullable Basis earlier) {}
+      @Nullable Basis earlier) {
+    /** For a write that follows the one which was saved on this basis, as that version. */
+    public Basis heldUntil(long saved) {
+      Set<String> read = new HashSet<>();
+      for (Basis each = this; each != null; each = each.earlier) {
+        read.addAll(each.relationsRead);
+      }
+      return new Basis(saved, epoch, rules, read, null);
+    }
+  }
 
   /** May refuse a change of rules, by throwing an {@code InvalidException}. */
   interface Guard {

@@ -11,13 +11,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Rewrite;
 import org.peerlog.datalog.language.ast.Literal;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.ast.Term;
 import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.datalog.value.Text;
+import org.peerlog.datalog.value.Value;
 import org.peerlog.supply.rules.TraceRules;
 
 /**
@@ -43,6 +47,8 @@ final class AuditInputs {
   private final Program rules;
   private final List<Input> ofCertificates;
   private final List<Input> ofDerivedLines;
+  private final Set<Value> namedByRulesForLines = new LinkedHashSet<>();
+  private final boolean derivesLinesFromBills;
   private final Set<String> ofAudits = new HashSet<>();
   private final boolean asksOthers;
 
@@ -58,12 +64,33 @@ final class AuditInputs {
     ofCertificates = reach.inputs.stream().filter(this::isStored).toList();
     asksOthers = reach.asksOthers;
     ofCertificates.forEach(input -> ofAudits.add(input.relation));
-    ofDerivedLines =
+    Set<Input> ofLines =
         TraceRules.hasOwnRulesForLines(rules)
-            ? reach(List.of(new Input(TraceRules.BILL_LINE, 0))).inputs.stream()
-                .filter(this::isStored)
-                .toList()
-            : List.of();
+            ? reach(List.of(new Input(TraceRules.BILL_LINE, 0))).inputs
+            : Set.of();
+    ofDerivedLines = ofLines.stream().filter(this::isStored).toList();
+    var noting = new Rewrite(this::noteName, UnaryOperator.identity(), List.of());
+    ofLines.forEach(input -> rulesOf(input.relation).forEach(noting::of));
+    derivesLinesFromBills = !ofLines.isEmpty() && ownRulesReadBills();
+  }
+
+  private Term noteName(Term term) {
+    if (term instanceof Term.Constant constant && constant.value() instanceof Text name) {
+      namedByRulesForLines.add(name);
+    }
+    return term;
+  }
+
+  private boolean ownRulesReadBills() {
+    List<Input> calls = new ArrayList<>();
+    for (Rule rule : TraceRules.ownRulesForLines(rules)) {
+      var _ = addCalls(rule.body(), null, calls::add);
+    }
+    return reach(calls).includes(StandardTables.BOM);
+  }
+
+  private List<Rule> rulesOf(String relation) {
+    return requireNonNull(rules.callable(relation)).rules();
   }
 
   static AuditInputs of(Program rules) {
@@ -77,6 +104,16 @@ final class AuditInputs {
   /** Those on which an assembly's lines depend. None unless the member has rules for lines. */
   List<Input> ofDerivedLines() {
     return ofDerivedLines;
+  }
+
+  /** The texts in the rules for lines, since an assembly may be named only there. */
+  Set<Value> namedByRulesForLines() {
+    return namedByRulesForLines;
+  }
+
+  /** Whether a rule of the member's may give a line to an assembly that only {@code bom} names. */
+  boolean derivesLinesFromBills() {
+    return derivesLinesFromBills;
   }
 
   boolean givesLines(String relation) {

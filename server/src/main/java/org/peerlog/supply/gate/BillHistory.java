@@ -3,14 +3,15 @@ package org.peerlog.supply.gate;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.LOT_INPUT;
+import static org.peerlog.supply.gate.StandardTables.RAW;
+import static org.peerlog.supply.gate.StandardTables.SHIPMENT;
 import static org.peerlog.supply.rules.TraceRules.CHANGE;
 import static org.peerlog.supply.rules.TraceRules.END_OF_TAG;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -23,12 +24,13 @@ import org.peerlog.datalog.store.entry.FactRows;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
+import org.peerlog.peer.store.load.RowSorter;
 import org.peerlog.supply.rules.TraceRules;
 
 /**
  * Keeps the lines that leave a peer's bills, since the lots that it has made still contain them. A
- * write that takes lines away is a <i>change</i>, and changes are numbered. The rows lie in {@code
- * lot_spelling}, which all rules with lots declare:
+ * write of facts or rules that takes lines away is a <i>change</i>, and changes are numbered. The
+ * rows lie in {@code lot_spelling}, which all rules with lots declare:
  *
  * <pre>
  * ""               " next"      the number of the next change
@@ -38,8 +40,10 @@ import org.peerlog.supply.rules.TraceRules;
  * part             " lost"      a change that took lines from its bill
  * part             " changed"   one that took lines from it or from an own part within it
  * part             " was in"    an assembly whose bill this own part has left
+ * part             " left"      a supplier whose line of this part has left: see {@link LostLines}
  * part             " known"     "": it had a bill or was raw when it left one
- * part             " bought"    a change, and a member whose line of this part left then
+ * part             " bought"    a change, and a member whose lots of it were sold on until then
+ * part             " offered"   "": the peer offered it until it came to make it
  * part             " lot KEY"   the first change that the lot has seen: see {@link LotMarks}
  * </pre>
  *
@@ -49,19 +53,20 @@ import org.peerlog.supply.rules.TraceRules;
  */
 final class BillHistory implements GateCheck {
   static final String KEPT = "lot_spelling";
-  static final String SHIPMENT = "shipment";
   private static final Value PEER = Value.of("");
   private static final Value NEXT = Value.of(" next");
   private static final Value OUTSIDE = Value.of(" outside");
   private static final Value LOST = Value.of(" lost");
-  static final Value CHANGED = Value.of(" changed");
+  private static final Value CHANGED = Value.of(" changed");
   private static final Value WAS_IN = Value.of(" was in");
   private static final Value KNOWN = Value.of(" known");
   private static final Value DAY = Value.of(" day");
+  static final Value LEFT = Value.of(" left");
+  private static final Value OFFERED = Value.of(" offered");
   private static final Value BOUGHT = Value.of(" bought");
 
   /** A peer with no row in any of these has been emptied. */
-  private static final List<String> OF_PARTS = List.of(BOM, "part", "raw", LOT_INPUT, SHIPMENT);
+  private static final List<String> OF_PARTS = List.of(BOM, "part", RAW, LOT_INPUT, SHIPMENT);
 
   @Override
   public List<String> tables() {
@@ -73,17 +78,14 @@ final class BillHistory implements GateCheck {
     if (!TraceRules.areIn(write.before.rules()) || !TraceRules.areIn(write.after.rules())) {
       return;
     }
-    var derived = new DerivedLines(write);
-    boolean losesLines =
-        (write.staged.changes(BOM) && write.staged.removed(BOM).next()) || derived.mayChange();
+    boolean changesLines = write.staged.changes(BOM) || write.derivedLines.mayChange();
     boolean changesLots = write.staged.changes(LOT_INPUT) || write.staged.changes(SHIPMENT);
-    if (OF_PARTS.stream()
-            .anyMatch(table -> write.staged.changes(table) && write.staged.removed(table).next())
-        && OF_PARTS.stream().noneMatch(write.after::hasRows)) {
+    if (OF_PARTS.stream().anyMatch(table -> write.staged.removed(table).next())
+        && isEmpty(write.after)) {
       forgetAll(write);
       return;
     }
-    if (!(losesLines || changesLots)) {
+    if (write.changesRules() ? isEmpty(write.after) : !(changesLines || changesLots)) {
       return;
     }
     Value next = first(write, PEER, NEXT);
@@ -92,13 +94,20 @@ final class BillHistory implements GateCheck {
       new LotMarks(write, next, days).update();
     }
     long number = next == null ? 1 : Long.parseLong(next.toString().substring(CHANGE.length()));
-    if (losesLines && keepLostLines(write, derived, change(number))) {
+    boolean losesLines = changesLines && keepLostLines(write, change(number));
+    boolean losesSellers =
+        (changesLines || write.changesRules()) && keepFormerSellers(write, change(number));
+    if (losesLines || losesSellers) {
       write.history.remove(KEPT, PEER, NEXT, change(number));
       write.history.add(KEPT, PEER, NEXT, change(number + 1));
       if (days.ceilingKey(write.today.toString()) == null) {
         write.history.add(KEPT, PEER, DAY, Value.of(write.today + END_OF_TAG + change(number)));
       }
     }
+  }
+
+  private static boolean isEmpty(PeerState peer) {
+    return OF_PARTS.stream().noneMatch(peer::hasRows);
   }
 
   private static NavigableMap<String, Value> firstChangeOfEachDay(Proposal write) {
@@ -122,30 +131,26 @@ final class BillHistory implements GateCheck {
   }
 
   /** Returns whether there were any. A line whose quantity changes has not left. */
-  private static boolean keepLostLines(Proposal write, DerivedLines derived, Value change) {
+  private static boolean keepLostLines(Proposal write, Value change) {
     var changed = new RowSet(write.request.memory());
-    Snapshot after = write.after.facts();
-    RowCursor added = write.staged.added(BOM);
-    for (RowCursor rows = write.staged.removed(BOM); rows.next(); ) {
-      Value[] line = rows.row();
-      // The merge spares a lookup for each new quantity.
-      if (!added.nextWith(rows.sortKey(3))
-          && first(after, BOM, line[0], line[1], line[2]) == null) {
-        keep(write, line, change, changed);
-        keepSeller(write, line, change);
-      }
-    }
-    derived.forEachLost(
+    RowSorter sources = write.staged.newSorter();
+    Consumer<Value[]> keep =
         line -> {
-          keep(write, line, change, changed);
-          if (write.before.has(BOM, 0, line[0], row -> Arrays.equals(row, 0, 3, line, 0, 3))) {
-            keepSeller(write, line, change);
+          if (RowSet.isNew(changed.add(0, Row.of(line[0])))) {
+            write.history.add(KEPT, line[0], LOST, change);
           }
-        });
+          write.history.add(KEPT, Value.of(change + END_OF_TAG + line[0]), line[1], line[2]);
+          sources.add(new Value[] {line[1], line[2], line[0]}, null);
+        };
+    forEachLostRow(write, keep);
+    write.derivedLines.forEachLost(keep);
+    if (changed.size() > 0) {
+      keepSources(write, sources.sorted(), change);
+    }
     for (int done = 0; done < changed.size(); ) {
       markAssemblies(write, changed, done, change);
       done = changed.size();
-      for (RowCursor lines = derived.all(); lines.next(); ) {
+      for (RowCursor lines = write.derivedLines.all(); lines.next(); ) {
         Value[] line = lines.row();
         if (changed.find(0, Row.of(line[1])) >= 0 && isOwn(write, line[2])) {
           var _ = changed.add(0, Row.of(line[0]));
@@ -155,28 +160,86 @@ final class BillHistory implements GateCheck {
     return changed.size() > 0;
   }
 
-  private static void keep(Proposal write, Value[] line, Value change, RowSet changed) {
-    if (RowSet.isNew(changed.add(0, Row.of(line[0])))) {
-      write.history.add(KEPT, line[0], LOST, change);
-    }
-    write.history.add(KEPT, Value.of(change + END_OF_TAG + line[0]), line[1], line[2]);
-    if (isOwn(write, line[2])) {
-      write.history.add(KEPT, line[1], WAS_IN, line[0]);
-      if (write.before.has("raw", line[1]) || write.before.has(BOM, line[1])) {
-        write.history.add(KEPT, line[1], KNOWN, PEER);
-      }
-      if (!line[2].equals(write.request.self())) {
-        write.history.add(KEPT, PEER, OUTSIDE, line[2]);
+  private static void forEachLostRow(Proposal write, Consumer<Value[]> action) {
+    RowCursor added = write.staged.added(BOM);
+    RowCursor staying = write.after.all(BOM);
+    for (var rows = new KeyGroups(write.staged.removed(BOM), 3); rows.hasNext(); ) {
+      byte[] key = rows.key();
+      Value[] line = rows.takeFirst().row();
+      // The first merge spares a read of the store for each new quantity.
+      if (!added.nextWith(key) && !staying.nextWith(key)) {
+        action.accept(line);
       }
     }
   }
 
-  /** The peer may have sold lots of the part on. */
-  private static void keepSeller(Proposal write, Value[] line, Value change) {
-    if (!isOwn(write, line[2]) && !makes(write, line[1])) {
-      write.history.add(KEPT, line[1], BOUGHT, Value.of(change + END_OF_TAG + line[2]));
-      write.history.add(KEPT, line[1], CHANGED, change);
+  /**
+   * @param lost the lines, as (part, supplier, assembly), to be merged with the stored parts
+   */
+  private static void keepSources(Proposal write, RowCursor lost, Value change) {
+    RowCursor raw = write.before.all(RAW);
+    RowCursor bills = write.before.all(BOM);
+    Value[] last = {};
+    boolean isOwn = false;
+    boolean hadBill = false;
+    boolean wasRaw = false;
+    while (lost.next()) {
+      Value[] line = lost.row();
+      Value part = line[0];
+      Value supplier = line[1];
+      boolean isNewPart = last.length == 0 || !last[0].equals(part);
+      if (isNewPart) {
+        hadBill = had(write.before, BOM, bills, lost);
+        wasRaw = had(write.before, RAW, raw, lost);
+      }
+      if (isNewPart || !last[1].equals(supplier)) {
+        isOwn = isOwn(write, supplier);
+        write.history.add(KEPT, part, LEFT, supplier);
+        if (!isOwn && !hadBill) {
+          keepSeller(write, part, supplier, change);
+        } else if (isOwn && (hadBill || wasRaw)) {
+          write.history.add(KEPT, part, KNOWN, PEER);
+        }
+        if (isOwn && !supplier.equals(write.request.self())) {
+          write.history.add(KEPT, PEER, OUTSIDE, supplier);
+        }
+      }
+      if (isOwn) {
+        write.history.add(KEPT, part, WAS_IN, line[2]);
+      }
+      last = line;
     }
+  }
+
+  /** Whether a stored or derived row begins with the part that {@code lost} has come to. */
+  private static boolean had(PeerState peer, String table, RowCursor stored, RowCursor lost) {
+    return stored.nextWith(lost.sortKey(1))
+        || (peer.hasRules(table) && peer.has(table, lost.row()[0]));
+  }
+
+  /** The peer may have sold lots of the part on, if it bought it by a line of {@code bom}. */
+  private static void keepSeller(Proposal write, Value part, Value supplier, Value change) {
+    Set<Value> suppliers = write.before.valuesBeside(BOM, 1, part, 2);
+    if (suppliers.contains(supplier) && !suppliers.contains(write.request.self())) {
+      addSeller(write, part, supplier, change);
+    }
+  }
+
+  /** Those of the parts that the peer comes to make. Returns whether there were any. */
+  private static boolean keepFormerSellers(Proposal write, Value change) {
+    long before = write.history.count();
+    FormerSellers.forEach(
+        write,
+        (part, seller) -> {
+          addSeller(write, part, seller, change);
+          write.history.add(KEPT, part, OFFERED, PEER);
+        });
+    return write.history.count() > before;
+  }
+
+  private static void addSeller(Proposal write, Value part, Value seller, Value change) {
+    write.history.add(KEPT, part, BOUGHT, Value.of(change + END_OF_TAG + seller));
+    write.history.add(KEPT, part, CHANGED, change);
   }
 
   /** Marks the parts from that place on, and adds those that they go into. */
@@ -201,13 +264,6 @@ final class BillHistory implements GateCheck {
             var _ = changed.add(0, Row.of(assembly));
           });
     }
-  }
-
-  private static boolean makes(Proposal write, Value part) {
-    return write.before.has(BOM, part)
-        || write.before.find(
-                BOM, List.of(1, 2), new Value[] {part, write.request.self()}, _ -> true)
-            != null;
   }
 
   /** Whether the peer itself answers for that supplier's parts. */
@@ -238,19 +294,8 @@ final class BillHistory implements GateCheck {
     return change.toString().compareTo(other.toString()) <= 0 ? change : other;
   }
 
-  static @Nullable Value earliest(Proposal write, Value part, Value name) {
-    List<Value> changes = new ArrayList<>();
-    forEach(write, part, name, changes::add);
-    return changes.stream().reduce(BillHistory::earlier).orElse(null);
-  }
-
   private static @Nullable Value first(Proposal write, Value part, Value name) {
-    return first(write.staged.before(), KEPT, part, name);
-  }
-
-  /** What follows the key in some row. */
-  private static @Nullable Value first(Snapshot peer, String table, Value... key) {
-    return find(peer, table, key, _ -> true);
+    return find(write.staged.before(), KEPT, new Value[] {part, name}, _ -> true);
   }
 
   private static @Nullable Value find(

@@ -3,11 +3,14 @@ package org.peerlog.supply.gate;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.OUTSIDE;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
@@ -20,28 +23,65 @@ import org.peerlog.supply.rules.TraceRules;
  */
 final class DerivedLines {
   private final Proposal write;
-  private final List<Input> inputs;
   private @Nullable RowSorter all;
+  private @Nullable RowSorter lost;
+  private Set<String> readForLost = Set.of();
+  private @Nullable Map<Value, Set<Value>> lostSuppliers;
 
   DerivedLines(Proposal write) {
     this.write = write;
-    // The list of non-members says only who answers for a line.
-    inputs =
-        AuditInputs.of(write.before.rules()).ofDerivedLines().stream()
-            .filter(input -> !input.relation().equals(OUTSIDE))
-            .toList();
+  }
+
+  /** The list of non-members says only who answers for a line. */
+  private List<Input> inputs() {
+    return AuditInputs.of(write.before.rules()).ofDerivedLines().stream()
+        .filter(input -> !input.relation().equals(OUTSIDE))
+        .toList();
   }
 
   boolean mayChange() {
-    return inputs.stream().anyMatch(input -> write.staged.changes(input.relation()));
+    return !inputs().isEmpty()
+        && (write.changesRules()
+            || inputs().stream().anyMatch(input -> write.staged.changes(input.relation())));
   }
 
   void forEachLost(Consumer<Value[]> action) {
     if (!mayChange()) {
       return;
     }
+    if (lost == null) {
+      RowSorter lines = write.staged.newSorter();
+      readForLost = write.staged.readsOf(() -> findLost(line -> lines.add(line, null)));
+      lost = lines;
+    }
+    write.staged.noteReads(readForLost);
+    for (RowCursor lines = lost.sorted(); lines.next(); ) {
+      action.accept(lines.row());
+    }
+  }
+
+  /** The suppliers in the lost lines, by part. */
+  Map<Value, Set<Value>> lostSuppliers() {
+    if (lostSuppliers == null) {
+      Map<Value, Set<Value>> suppliers = new HashMap<>();
+      forEachLost(
+          line -> {
+            if (suppliers.computeIfAbsent(line[1], _ -> new HashSet<>()).add(line[2])) {
+              Fuel.spend(1, 2 * RowMemory.bytesOf(line));
+            }
+          });
+      lostSuppliers = suppliers;
+    }
+    write.staged.noteReads(readForLost);
+    return lostSuppliers;
+  }
+
+  private void findLost(Consumer<Value[]> action) {
     RowSorter assemblies = write.staged.newSorter();
-    for (Input input : inputs) {
+    if (write.changesRules()) {
+      listAssemblies(assemblies);
+    }
+    for (Input input : inputs()) {
       String table = input.relation();
       if (write.staged.changes(table) && input.column() == AuditInputs.ANY_PART) {
         listAssemblies(assemblies);
@@ -55,10 +95,10 @@ final class DerivedLines {
     }
     for (RowCursor rows = assemblies.sorted(); rows.next(); ) {
       if (!rows.isRepeat()) {
-        Set<List<Value>> lost = derivedLinesOf(rows.row()[0]);
-        if (!lost.isEmpty()) {
-          lost.removeAll(linesOf(write.after, rows.row()[0]));
-          lost.forEach(line -> action.accept(line.toArray(Value.NONE)));
+        Set<List<Value>> lines = derivedLinesOf(rows.row()[0]);
+        if (!lines.isEmpty()) {
+          lines.removeAll(linesOf(write.after, rows.row()[0]));
+          lines.forEach(line -> action.accept(line.toArray(Value.NONE)));
         }
       }
     }
@@ -66,7 +106,7 @@ final class DerivedLines {
 
   /** The rules can be asked only by assembly, so a part's uses are found among these. */
   RowCursor all() {
-    if (inputs.isEmpty()) {
+    if (inputs().isEmpty()) {
       return RowCursor.empty();
     }
     if (all == null) {
@@ -83,10 +123,14 @@ final class DerivedLines {
     return all.sorted();
   }
 
-  /** Those of {@code bom} count only if a rule may give lines from rows that name no assembly. */
+  /** Those of {@code bom} count only if a rule reads them, or rows that name no assembly. */
   private void listAssemblies(RowSorter assemblies) {
-    boolean isAny = inputs.stream().anyMatch(input -> input.column() == AuditInputs.ANY_PART);
-    for (Input input : inputs) {
+    AuditInputs rules = AuditInputs.of(write.before.rules());
+    rules.namedByRulesForLines().forEach(name -> assemblies.add(new Value[] {name}, null));
+    boolean isAny =
+        rules.derivesLinesFromBills()
+            || inputs().stream().anyMatch(input -> input.column() == AuditInputs.ANY_PART);
+    for (Input input : inputs()) {
       if (input.column() != AuditInputs.ANY_PART && (isAny || !input.relation().equals(BOM))) {
         write
             .before
@@ -97,9 +141,21 @@ final class DerivedLines {
   }
 
   private Set<List<Value>> derivedLinesOf(Value assembly) {
-    Set<List<Value>> lines = linesOf(write.before, assembly);
+    Set<List<Value>> lines = formerLinesOf(assembly);
     write.before.forEach(BOM, 0, assembly, stored -> lines.remove(lineOf(stored.row())));
     return lines;
+  }
+
+  /** Rules that fail have given no lines, and it must be possible to replace them. */
+  private Set<List<Value>> formerLinesOf(Value assembly) {
+    try {
+      return linesOf(write.before, assembly);
+    } catch (PeerState.UnansweredException e) {
+      if (!write.changesRules()) {
+        throw e;
+      }
+      return new HashSet<>();
+    }
   }
 
   private static Set<List<Value>> linesOf(PeerState peer, Value assembly) {

@@ -72,7 +72,9 @@ record KnownParts(LoadRequest request, PeerState peer, LostLines lost) {
 
   Reach reach(Value part, Value maker) {
     Reach reach = reachWithoutLostLines(part, maker);
-    return !reach.isReached() && wasInABill(part, maker) ? Reach.FORMER : reach;
+    return !reach.isReached() && wasInABill(part, maker) && lost.areInOwnLots()
+        ? Reach.FORMER
+        : reach;
   }
 
   boolean wasInABill(Value part, Value maker) {

@@ -1,5 +1,7 @@
 package org.peerlog.supply.gate;
 
+import static org.peerlog.supply.gate.BillHistory.KEPT;
+import static org.peerlog.supply.gate.BillHistory.LEFT;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.LOT_INPUT;
 import static org.peerlog.supply.gate.StandardTables.SHIPMENT;
@@ -11,72 +13,43 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.Value;
-import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.supply.rules.TraceRules;
 
 /**
- * The lines that have left a peer's bills, by their part. Recalls still come to those. {@link
- * BillHistory} keeps them by their assembly, in a table with one index, so each also gets the row
- * {@code (part, " left", supplier)} there.
+ * The lines that have left a peer's bills, by their part, from the rows that {@link BillHistory}
+ * writes. Recalls still come to those.
  *
  * @param kept has those rows; null if no line counts
- * @param formerBills those before a write that takes lines away, whose rows are yet to be written.
- *     So a line that stays may be given too
+ * @param losing a write whose rows are yet to be written. A line that stays may be given too
  */
-record LostLines(@Nullable PeerState kept, @Nullable PeerState formerBills) {
+record LostLines(@Nullable PeerState kept, @Nullable Proposal losing) {
   static final LostLines NONE = new LostLines(null, null);
 
-  private static final String KEPT = "lot_spelling";
-  private static final Value LEFT = Value.of(" left");
-
-  /** Writes the rows. {@link BillHistory} drops them with its own. */
-  static final class Keeper implements GateCheck {
-    @Override
-    public List<String> tables() {
-      return List.of(BOM);
-    }
-
-    @Override
-    public void check(Proposal write, LoadNotes notes) {
-      if (!losesLines(write) || !areKeptIn(write.after)) {
-        return;
-      }
-      for (RowCursor rows = write.staged.removed(BOM); rows.next(); ) {
-        Value[] line = rows.row();
-        Value[] key = {line[0], line[1], line[2]};
-        if (write.after.find(BOM, List.of(0, 1, 2), key, _ -> true) == null) {
-          write.history.add(KEPT, line[1], LEFT, line[2]);
-        }
-      }
-    }
-  }
-
   static LostLines before(Proposal write) {
-    return areKeptIn(write.before) ? new LostLines(write.before, null) : NONE;
+    return TraceRules.areIn(write.before.rules()) ? new LostLines(write.before, null) : NONE;
   }
 
   static LostLines after(Proposal write) {
-    return areKeptIn(write.after)
-        ? new LostLines(write.after, losesLines(write) ? write.before : null)
+    return TraceRules.areIn(write.after.rules())
+        ? new LostLines(write.after, losesLines(write) ? write : null)
         : NONE;
   }
 
   private static boolean losesLines(Proposal write) {
-    return write.staged.changes(BOM)
-        && TraceRules.areIn(write.before.rules())
-        && write.staged.removed(BOM).next();
+    return TraceRules.areIn(write.before.rules())
+        && (write.staged.removed(BOM).next() || write.derivedLines.mayChange());
   }
 
-  private static boolean areKeptIn(PeerState peer) {
-    return TraceRules.areIn(peer.rules()) && (peer.hasRows(LOT_INPUT) || peer.hasRows(SHIPMENT));
+  /** Otherwise only the lots that its customers trace have them, and there may be none. */
+  boolean areInOwnLots() {
+    return kept != null && (kept.hasRows(LOT_INPUT) || kept.hasRows(SHIPMENT));
   }
 
   Set<Value> suppliersOf(Value part) {
     Set<Value> suppliers = new LinkedHashSet<>();
-    if (formerBills instanceof PeerState bills) {
-      suppliers.addAll(bills.valuesBeside(BOM, 1, part, 2));
-      suppliers.removeIf( // A derived line is not kept.
-          each -> bills.find(BOM, List.of(1, 2), new Value[] {part, each}, _ -> true) == null);
+    if (losing != null) {
+      suppliers.addAll(losing.before.valuesBeside(BOM, 1, part, 2));
+      suppliers.addAll(losing.derivedLines.lostSuppliers().getOrDefault(part, Set.of()));
     }
     if (kept != null) {
       var _ =
@@ -94,8 +67,11 @@ record LostLines(@Nullable PeerState kept, @Nullable PeerState formerBills) {
 
   /** Gives their parts, among other names. */
   void search(Predicate<String> mayBegin, Consumer<Value> action) {
-    if (formerBills != null) {
-      formerBills.names(BOM, 1).search(mayBegin, action);
+    if (losing != null) {
+      losing.before.names(BOM, 1).search(mayBegin, action);
+      losing.derivedLines.lostSuppliers().keySet().stream()
+          .filter(part -> mayBegin.test(part.toString()))
+          .forEach(action);
     }
     if (kept != null) {
       kept.names(KEPT, 0).search(mayBegin, action);

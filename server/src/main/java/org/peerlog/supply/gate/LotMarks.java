@@ -1,17 +1,15 @@
 package org.peerlog.supply.gate;
 
-import static java.util.Objects.requireNonNullElse;
-import static org.peerlog.supply.gate.BillHistory.CHANGED;
 import static org.peerlog.supply.gate.BillHistory.KEPT;
-import static org.peerlog.supply.gate.BillHistory.SHIPMENT;
 import static org.peerlog.supply.gate.BillHistory.earlier;
 import static org.peerlog.supply.gate.StandardTables.LOT_INPUT;
+import static org.peerlog.supply.gate.StandardTables.SHIPMENT;
+import static org.peerlog.supply.gate.StoredMarks.NEW;
 
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Folding;
 import org.peerlog.datalog.value.Text;
 import org.peerlog.datalog.value.Value;
@@ -21,16 +19,14 @@ import org.peerlog.supply.rules.Lots;
 
 /**
  * Marks the lots that a write names with the first {@linkplain BillHistory change} that each has
- * seen. A part that no change has touched needs no marks, since each will be later than its lots.
+ * seen. Before the peer's first change there are no marks. After it every lot gets one, since an
+ * input that comes later takes its age from it.
  *
  * <p>Invariant: a lot is no later than the write that first records it, than the day of any of its
  * shipments, or than a lot that it went into. While it is recorded, its mark never rises.
  */
 final class LotMarks {
   private static final Value ANY = Value.of("*");
-
-  /** In place of the mark that a new lot has had. */
-  private static final Value NEW = Value.of("");
 
   /** Says that a lot's mark must be no later than this row's. */
   private static final Value BOUND = Value.of("?");
@@ -49,22 +45,6 @@ final class LotMarks {
   private RowSorter marks;
 
   private boolean hasBounds;
-  private final FirstChanges ofAssemblies = new FirstChanges();
-  private final FirstChanges ofInputs = new FirstChanges();
-
-  /** Remembers the last part, since rows come in order. */
-  private final class FirstChanges {
-    private @Nullable Value part;
-    private @Nullable Value change;
-
-    @Nullable Value of(Value wanted) {
-      if (!wanted.equals(part)) {
-        part = wanted;
-        change = BillHistory.earliest(write, wanted, CHANGED);
-      }
-      return change;
-    }
-  }
 
   /**
    * @param days the first change of each day that had one
@@ -80,14 +60,14 @@ final class LotMarks {
   void update() {
     for (RowCursor rows = write.staged.added(SHIPMENT); rows.next(); ) {
       Value[] row = rows.row();
-      if (keyOf(ofAssemblies, row[0], row[1]) instanceof Value lot) {
+      if (keyOf(row[1]) instanceof Value lot) {
         Map.Entry<String, Value> day = days.ceilingEntry(row[3].toString());
         bound(row[0], lot, day == null ? next : day.getValue());
       }
     }
     for (RowCursor rows = write.staged.added(LOT_INPUT); rows.next(); ) {
       Value[] row = rows.row();
-      Value lot = keyOf(ofAssemblies, row[0], row[1]);
+      Value lot = keyOf(row[1]);
       if (lot != null) {
         bound(row[0], lot, next);
       }
@@ -115,21 +95,19 @@ final class LotMarks {
   }
 
   /** Null if the lot needs no mark. */
-  private static @Nullable Value keyOf(FirstChanges changes, Value part, Value lot) {
-    return changes.of(part) != null
-            && lot instanceof Text text
-            && Folding.keyOf(text) instanceof Value key
-            && !key.equals(ANY)
+  private static @Nullable Value keyOf(Value lot) {
+    return lot instanceof Text text && Folding.keyOf(text) instanceof Value key && !key.equals(ANY)
         ? key
         : null;
   }
 
   private @Nullable Value keyOfOwnInput(Value[] row) {
-    return write.request.isAnotherMember(row[3]) ? null : keyOf(ofInputs, row[2], row[4]);
+    return write.request.isAnotherMember(row[3]) ? null : keyOf(row[4]);
   }
 
   /** Only a mark that falls is passed on, so this ends even if lots contain each other. */
   private void goOneLevelDown() {
+    var storedMarks = new StoredMarks(write, marks, row -> row[3].equals(BOUND));
     RowCursor rows = marks.sorted();
     RowCursor added = inputs.sorted();
     marks = write.staged.newSorter();
@@ -145,7 +123,7 @@ final class LotMarks {
         settled = row[3].equals(BOUND) ? settled : row;
         hasMore = rows.next();
       } while (hasMore && Arrays.equals(rows.sortKey(2), sortKey));
-      Value stored = settled == null ? storedMark(lot[0], lot[1]) : settled[3];
+      Value stored = settled == null ? storedMarks.of(sortKey) : settled[3];
       Value mark = stored.equals(NEW) ? bound : earlier(bound, stored);
       marks.add(new Value[] {lot[0], lot[1], mark, stored}, null);
       if (!mark.equals(settled == null ? next : settled[2])) {
@@ -175,34 +153,13 @@ final class LotMarks {
             });
   }
 
-  /** A recorded lot with no mark has seen all its part's changes. */
-  private Value storedMark(Value part, Value lot) {
-    if (!wasRecorded(part, lot)) {
-      return NEW;
-    }
-    return BillHistory.earliest(write, part, nameOf(lot)) instanceof Value mark
-        ? mark
-        : requireNonNullElse(ofAssemblies.of(part), next);
-  }
-
-  private boolean wasRecorded(Value part, Value lot) {
-    Snapshot peer = write.staged.before();
-    return Lots.has(peer, SHIPMENT, 0, part, lot, _ -> true)
-        || Lots.has(peer, LOT_INPUT, 0, part, lot, _ -> true)
-        || Lots.has(peer, LOT_INPUT, 2, part, lot, row -> !write.request.isAnotherMember(row[3]));
-  }
-
-  /** A new lot may have the mark of one that was withdrawn. */
   private void save(Value[] lot) {
     if (!lot[2].equals(lot[3])) {
-      Value name = nameOf(lot[1]);
-      BillHistory.forEach(
-          write, lot[0], name, old -> write.history.remove(KEPT, lot[0], name, old));
+      Value name = StoredMarks.nameOf(lot[1]);
+      if (!lot[3].equals(NEW)) {
+        write.history.remove(KEPT, lot[0], name, lot[3]);
+      }
       write.history.add(KEPT, lot[0], name, lot[2]);
     }
-  }
-
-  private static Value nameOf(Value lot) {
-    return Value.of(" lot " + lot);
   }
 }

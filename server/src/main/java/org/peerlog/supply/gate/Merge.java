@@ -2,6 +2,8 @@ package org.peerlog.supply.gate;
 
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.store.Write;
@@ -31,5 +33,10 @@ public interface Merge {
 
   default Write toWrite(Comparison staged, OptionalLong ifVersion, LongConsumer onProgress) {
     return staged.toWrite(ifVersion, onProgress);
+  }
+
+  /** If {@link #toWrite} only prepares for another write: that one, by the first one's version. */
+  default @Nullable LongFunction<Write> sequel(Comparison staged) {
+    return null;
   }
 }

@@ -25,6 +25,7 @@ final class Proposal implements AutoCloseable {
   final Edits history;
 
   final TouchedParts touched = new TouchedParts(this);
+  final DerivedLines derivedLines;
   private final LocalQueries queries;
 
   Proposal(LoadRequest request, Comparison staged, Program rules, Edits history) {
@@ -34,6 +35,7 @@ final class Proposal implements AutoCloseable {
     queries = new LocalQueries(request.directory(), request.peer(), today, request.memory());
     before = new PeerState(request, staged.snapshotBefore(), queries);
     after = new PeerState(request, staged.snapshotAfter(rules), queries);
+    derivedLines = new DerivedLines(this);
   }
 
   boolean changesRules() {

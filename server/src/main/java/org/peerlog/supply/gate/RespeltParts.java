@@ -215,7 +215,8 @@ final class RespeltParts {
     Reach reach = after.reach(other, subject.maker());
     return table == TraceTable.SHIPMENT
         ? reach != Reach.NONE && (reach != Reach.SHIPPED || write.before.has(table.relation, other))
-        : reach.isReached() && !hasTheSameRows(subject, other);
+        : (reach.isReached() || after.wasInABill(other, subject.maker()))
+            && !hasTheSameRows(subject, other);
   }
 
   private static @Nullable Value firstOf(List<StagedRow> pairs, Predicate<Value> test) {

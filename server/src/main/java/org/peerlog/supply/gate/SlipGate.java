@@ -12,6 +12,7 @@ import org.peerlog.peer.store.load.Comparison;
 import org.peerlog.peer.store.load.Origin;
 import org.peerlog.supply.bills.Edits;
 import org.peerlog.supply.feed.SectionOptions;
+import org.peerlog.supply.rules.TraceRules;
 
 /**
  * The one gate for every {@link WayIn}. It refuses a write that adds a <i>slip</i>: something in
@@ -46,7 +47,6 @@ public final class SlipGate {
       Stream.of(
               Stream.of(
                   new BillHistory(),
-                  new LostLines.Keeper(),
                   new TraceTablesCheck(),
                   new CoveredDeclarationCheck(),
                   new TopicCheck()),
@@ -90,6 +90,11 @@ public final class SlipGate {
         }
       }
     }
+  }
+
+  /** Whether an install that has been judged has rows for the history of the bills. */
+  public static boolean keepsLostLines(Comparison install) {
+    return TraceRules.areIn(install.before().program()) && install.changes(BillHistory.KEPT);
   }
 
   /** Under other rules, only if the client has asked, as the commands do. */

@@ -122,7 +122,9 @@ record UnreadRowCheck(TraceTable table) implements GateCheck {
     }
 
     private void checkDeeperTier(Subject subject) {
-      if (subject.isNew()) {
+      if (subject.isNew() && after.wasInABill(subject.part(), subject.maker())) {
+        respelt.addKnown(subject, Reach.FORMER);
+      } else if (subject.isNew()) {
         respelt.addUnknown(
             subject,
             "you neither make nor buy that, so it counts only if your own recalls meet it further"

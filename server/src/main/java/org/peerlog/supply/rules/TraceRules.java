@@ -56,6 +56,9 @@ public final class TraceRules {
   /** An assembly's lines as the forms read them: (assembly, part, supplier, maker). */
   public static final String BILL_LINE = "form__bill_line";
 
+  /** The members whose lots of a part the peer sells on: (part, member). */
+  public static final String SELLER = "form__seller";
+
   /** The basis of every part whose maker's rules lack the tables. */
   public static final String NOT_UPGRADED = "not upgraded";
 
@@ -200,6 +203,19 @@ public final class TraceRules {
     return !requireNonNull(program.relation("bom")).rules().isEmpty()
         || !standard.hasOnlyStandardRules("component")
         || !standard.hasOnlyStandardRules("source");
+  }
+
+  /**
+   * The member's own for {@code bom} and {@code source}, and all for a changed {@code component}.
+   */
+  public static List<Rule> ownRulesForLines(Program program) {
+    var standard = new DatedRules(program);
+    List<Rule> own = new ArrayList<>(requireNonNull(program.relation("bom")).rules());
+    own.addAll(requireNonNull(program.callable(ADDED)).rules());
+    if (!standard.hasOnlyStandardRules("component")) {
+      own.addAll(requireNonNull(program.relation("component")).rules());
+    }
+    return own;
   }
 
   private record Tables(boolean areThere) {}

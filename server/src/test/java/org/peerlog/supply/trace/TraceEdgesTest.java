@@ -1,6 +1,7 @@
 package org.peerlog.supply.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,10 +13,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
@@ -26,7 +30,7 @@ class TraceEdgesTest {
   private static final String DAY = "2026-01-01";
   private static final String FAR = "2099-01-01";
   private static final List<String> NAMES =
-      IntStream.range(0, 14).mapToObj(number -> "member-" + (char) ('a' + number)).toList();
+      IntStream.range(0, 26).mapToObj(number -> "member-" + (char) ('a' + number)).toList();
   private static final Iterator<String> UNUSED = NAMES.iterator();
   private static InProcessCluster cluster;
 
@@ -288,6 +292,128 @@ class TraceEdgesTest {
     peer().write(new Changes().add("shipment", "DOOR", "S-2", "Air", FAR));
     assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
     assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
+  }
+
+  private static final String FITTED =
+      """
+      .decl fitted(a: text, p: text, m: text).
+      source(A, P, M) :- fitted(A, P, M).
+      """;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "source(A, P, M) :- fitted(A, P, M).",
+        "bom(\"LEAF\", \"BAR\", mill, 1).",
+        "source(A, \"BAR\", mill) :- bom(A, \"ROD\", _, _)."
+      })
+  void aLineThatNewRulesTakeAwayStaysInEarlierLots(String rule) throws IOException {
+    String rules = StandardRules.text() + ".decl fitted(a: text, p: text, m: text).\n";
+    peer().write(hingedDoor());
+    replaceBarIn("LEAF");
+    peer().installRules(rules + rule, InstallFlag.WIDEN);
+    long version =
+        peer()
+            .write(
+                new Changes()
+                    .add("fitted", "LEAF", "BAR", "mill")
+                    .add("shipment", "DOOR", "S-1", "Air", FAR));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+    assertThat(peer().installRules(rules + rule + " note(1).", version)).isEqualTo(version + 1);
+    assertThatThrownBy(() -> peer().installRules(rules, version + 1))
+        .hasMessageContaining("if_rules");
+    peer().installRules(rules);
+    peer().write(new Changes().add("shipment", "DOOR", "S-2", "Air", FAR));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+    assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
+  }
+
+  @Test
+  void aLostLineReachesAnAssemblyThatARuleLinksByItsBill() throws IOException {
+    peer()
+        .installRules(
+            StandardRules.text()
+                + "source(A, \"GREASE\", self) :- bom(A, \"ROD\", _, _), A != \"GREASE\".");
+    peer()
+        .write(
+            raw(new Changes(), "OIL")
+                .add("part", "DOOR")
+                .add("part", "GREASE")
+                .add("bom", "DOOR", "ROD", "mill", 1)
+                .add("bom", "GREASE", "OIL", name, 1)
+                .add("bom", "GREASE", "BAR", "mill", 1)
+                .add("shipment", "DOOR", "S-1", "Air", FAR));
+    peer().write(new Changes().remove("bom", "GREASE", "BAR", "mill", 1));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+  }
+
+  @Test
+  void aResoldLotKeepsItsSellerWhenThePartGetsABill() throws IOException {
+    peer().write(door(StandardRules.text()).add("raw", "BAR"));
+    assertThat(rows(recall("BAR", "H-7"))).containsExactly("BAR affected");
+    peer()
+        .write(
+            new Changes()
+                .remove("raw", "BAR")
+                .add("part", "BAR")
+                .add("bom", "DOOR", "BAR", name, 1)
+                .add("bom", "BAR", "ROD", "mill", 1));
+    assertThat(rows(recall("BAR", "H-7"))).containsExactly("BAR affected");
+    peer().write(new Changes().add("shipment", "BAR", "H-7", "Air", FAR));
+    assertThat(rows(recall("BAR", "H-7"))).as("a later lot of its own make").isEmpty();
+  }
+
+  /** Many lots are merged with the stored ones, and a few among many are looked up. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void aLateInputThatWasNeverOnTheBillIsAsOldAsItsAssembly(int others) throws IOException {
+    Changes made =
+        hingedDoor()
+            .add("part", "GATE")
+            .add("bom", "GATE", "ROD", "mill", 1)
+            .add("shipment", "GATE", "s-1", "Air", FAR);
+    IntStream.range(0, others).forEach(i -> made.add("shipment", "GATE", "A-" + i, "Air", FAR));
+    peer().write(made);
+    replaceBarIn("LEAF");
+    peer().write(new Changes().add("shipment", "GATE", "s-2", "Air", FAR));
+    peer()
+        .write(
+            new Changes()
+                .add("lot_input", "GATE", "S-1", "HINGE", name, "H-1")
+                .add("lot_input", "GATE", "S-2", "HINGE", name, "H-2"));
+    assertThat(rows(recall("GATE", "S-1"))).containsExactly("BAR possibly affected");
+    assertThat(rows(recall("GATE", "S-2"))).isEmpty();
+  }
+
+  private static Changes notice(Changes changes, String part) {
+    return changes.add("notice", "N-9", part, "mill", "H-7", "cracks", DAY);
+  }
+
+  @Test
+  void aMisspeltNoticeIsRefusedForALineThatARuleGave() throws IOException {
+    peer()
+        .write(
+            door(StandardRules.text() + FITTED)
+                .add("fitted", "DOOR", "SEAL-0417", "mill")
+                .add("shipment", "DOOR", "S-1", "Air", FAR));
+    Changes both = notice(new Changes().remove("fitted", "DOOR", "SEAL-0417", "mill"), "SEAL-417");
+    assertThatThrownBy(() -> peer().write(both)).hasMessageContaining("SEAL-0417");
+    peer().write(new Changes().remove("fitted", "DOOR", "SEAL-0417", "mill"));
+    assertThatThrownBy(() -> peer().write(notice(new Changes(), "SEAL-417")))
+        .hasMessageContaining("SEAL-0417");
+    peer().write(notice(new Changes(), "SEAL-0417"));
+  }
+
+  @Test
+  void aMisspeltNoticeIsRefusedForALineThatLeftBeforeTheFirstLot() throws IOException {
+    peer().write(door(StandardRules.text()).add("bom", "DOOR", "SEAL-0417", "mill", 1));
+    peer().write(new Changes().remove("bom", "DOOR", "SEAL-0417", "mill", 1));
+    for (int round = 0; round < 2; round++) {
+      assertThatThrownBy(() -> peer().write(notice(new Changes(), "SEAL-417")))
+          .hasMessageContaining("SEAL-0417");
+      peer().write(new Changes().add("shipment", "DOOR", "S-1", "Air", DAY));
+    }
+    peer().write(notice(new Changes(), "SEAL-0417"));
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
+import org.peerlog.client.InstallFlag;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.RefusedException;
@@ -43,6 +44,7 @@ class WorldTracesTest {
   private static final String PAST = "2026-01-01";
   private static final String FAR = "2099-12-31";
   private static final Map<String, Set<Fact>> STORED = new HashMap<>();
+  private static final Map<String, String> INSTALLED = new HashMap<>();
   private static InProcessCluster cluster;
   private static int taken;
   private static int refused;
@@ -52,6 +54,7 @@ class WorldTracesTest {
   private final List<Recall> recalls = new ArrayList<>();
   private final Set<Part> withLead = new HashSet<>();
   private final Set<Part> silent = new HashSet<>();
+  private boolean hasLinesInRules;
   private World world = new World(0);
 
   private record Fact(String table, List<String> row) {}
@@ -66,10 +69,7 @@ class WorldTracesTest {
   static void found(@TempDir Path folder) throws Exception {
     cluster = new InProcessCluster(folder, MEMBERS);
     for (String member : MEMBERS) {
-      String rulesOf040 = StandardRules.releases().reversed().get(5);
-      cluster
-          .owner(member)
-          .installRules(member.equals("gears") ? StandardRules.text() : rulesOf040);
+      cluster.owner(member).installRules(rulesOf(member));
     }
   }
 
@@ -86,12 +86,26 @@ class WorldTracesTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void whatHoldsARecalledLotOrLeadIsAFinding(long seed) throws IOException {
+    live(seed);
+  }
+
+  /** Each night's new rules give some of the lines, so those leave by an install. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soItIsWhereRulesGiveLines(long seed) throws IOException {
+    hasLinesInRules = true;
+    live(seed + 1_000_000);
+  }
+
+  private void live(long seed) throws IOException {
     saveAll();
+    installLines(Map.of());
     world = new World(seed);
     for (int night = 0; night < 4; night++) {
       world.nextNight();
-      writeBills();
+      Map<String, String> lines = writeBills();
       saveAll();
+      installLines(lines);
       if (night == 0) {
         declare();
       }
@@ -108,13 +122,43 @@ class WorldTracesTest {
     }
   }
 
-  private void writeBills() {
+  private static String rulesOf(String member) {
+    return member.equals("gears")
+        ? StandardRules.text()
+        : StandardRules.releases().reversed().get(5);
+  }
+
+  private static void installLines(Map<String, String> lines) throws IOException {
+    for (String member : MEMBERS) {
+      String own = lines.getOrDefault(member, "");
+      if (!own.equals(INSTALLED.getOrDefault(member, ""))) {
+        cluster.owner(member).installRules(rulesOf(member) + own, InstallFlag.values());
+        INSTALLED.put(member, own);
+      }
+    }
+  }
+
+  /** Returns, by member, the rules for the lines that it does not store. */
+  private Map<String, String> writeBills() {
+    Map<String, String> inRules = new HashMap<>();
     records.values().forEach(facts -> facts.removeIf(fact -> fact.table.equals("bom")));
     world.products.forEach(product -> add(ASKER, "product", product.number()));
     world.bills.forEach(
         (assembly, bill) -> {
           add(assembly.maker(), "part", assembly.number());
           for (Line line : bill) {
+            boolean isBought =
+                MEMBERS.contains(line.seller()) && !line.seller().equals(assembly.maker());
+            if (hasLinesInRules
+                && isBought
+                && !line.equals(bill.getFirst())
+                && !world.kitOf(assembly.maker()).contains(line)) {
+              String rule =
+                  "bom(\"%s\", \"%s\", %s, 1).\n"
+                      .formatted(assembly.number(), line.part().number(), line.seller());
+              inRules.merge(assembly.maker(), rule, String::concat);
+              continue;
+            }
             add(
                 assembly.maker(),
                 "bom",
@@ -137,6 +181,7 @@ class WorldTracesTest {
     for (String member : MEMBERS) {
       world.kitOf(member).forEach(line -> add(member, "raw", line.part().number()));
     }
+    return inRules;
   }
 
   private void declare() throws IOException {

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
@@ -30,6 +31,7 @@ import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.FairSemaphore;
 import org.peerlog.server.http.exchange.Json;
+import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.supply.feed.Identifiers;
 import org.peerlog.supply.gate.LoadOptions;
 import org.peerlog.supply.gate.LoadRequest;
@@ -138,7 +140,25 @@ public final class GatedWrites {
 
     @Override
     public Write toWrite(Comparison staged, OptionalLong ifVersion, LongConsumer onProgress) {
-      return write.basedOn(staged.basis());
+      return SlipGate.keepsLostLines(staged)
+          ? staged.toWrite(ifVersion, onProgress)
+          : write.basedOn(staged.basis());
+    }
+
+    /** The lines are kept first. If the rules then fail to follow, no lot has lost anything. */
+    @Override
+    public @Nullable LongFunction<Write> sequel(Comparison staged) {
+      if (!SlipGate.keepsLostLines(staged)) {
+        return null;
+      }
+      // After the first of two versions, a client that tried again would take 409 for success.
+      if (write.ifVersion().isPresent()) {
+        throw Refusal.invalid(
+            "these rules take lines from your bills, and keeping those for earlier lots takes a"
+                + " version of its own; give if_rules in place of if_version");
+      }
+      Write.Basis judged = staged.basis();
+      return version -> write.basedOn(judged.heldUntil(version));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.language.Program;
@@ -153,9 +154,9 @@ final class Load {
     Snapshot latest = latestIfAt(ifVersion, call);
     boolean needsRules = latest.version() == 0 && request.options().way() != WayIn.RULES;
     if (request.isDryRun()) {
-      return judge(needsRules ? new EmptyPeer(staging.program()) : latest)
-          .report()
-          .put("dry_run", true);
+      Judged judged = judge(needsRules ? new EmptyPeer(staging.program()) : latest);
+      var _ = merge.sequel(judged.staged()); // It may refuse.
+      return judged.report().put("dry_run", true);
     }
     if (needsRules && installRules()) {
       return save().put("installed_rules", true);
@@ -204,11 +205,15 @@ final class Load {
     Judged judged = judge(stored);
     Comparison staged = judged.staged();
     ObjectNode report = judged.report();
+    LongFunction<Write> sequel = merge.sequel(staged);
     progress.begin(Phase.SAVING, report.path("added").asLong() + report.path("removed").asLong());
     Write write = merge.toWrite(staged, ifVersion, progress::reached);
     turn.close(); // It may have to wait for another load's hold, and that load for a turn.
-    return writer
-        .apply(write)
+    CompletableFuture<Long> saved = writer.apply(write);
+    if (sequel != null) { // The thread that ends a write is the copy's own.
+      saved = saved.thenComposeAsync(version -> writer.apply(sequel.apply(version)));
+    }
+    return saved
         .thenApply(version -> report.put("version", version))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(noteFailure(failure)));
   }
