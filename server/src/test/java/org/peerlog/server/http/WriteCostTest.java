@@ -1,5 +1,6 @@
 package org.peerlog.server.http;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -190,6 +193,37 @@ class WriteCostTest {
       assertThat(reply.status()).as(reply.response().body()).isEqualTo(200);
       assertThat(acme.seeks.sum()).isLessThan(written / 10);
       assertThat(acme.factsRead.sum()).isLessThan(15L * written);
+    }
+  }
+
+  /** Each lot is new, and each line that leaves is one of the peer's own. */
+  @Test
+  void lostLinesAndLaterLotsAreMergedAndNotLookedUp(@TempDir Path folder) throws Exception {
+    try (var acme = new StoredPeer(folder)) {
+      int many = 3_000;
+      BiFunction<String, String, FactChange> each =
+          (once, repeated) ->
+              FactChange.of(
+                  IntStream.range(0, many)
+                      .mapToObj(n -> repeated.replace("#", Integer.toString(100_000 + n)))
+                      .collect(joining(" ", once + " ", "")));
+      acme.set(
+          StandardRules.text(),
+          each.apply(
+                  "part,DOOR bom,DOOR,BOLT,smelt,1",
+                  "raw,R-# bom,DOOR,R-#,acme,1 shipment,DOOR,old-#,Air,@-9")
+              .added());
+      var reads = new AtomicLong();
+      acme.onStep = reads::incrementAndGet;
+      var softly = new SoftAssertions();
+      for (String row : List.of("-bom,DOOR,R-#,acme,1", "shipment,DOOR,new-#,Air,@9")) {
+        reads.set(0);
+        TestApi.Reply reply = acme.post("", each.apply("", row));
+        assertThat(reply.status()).as(reply.response().body()).isEqualTo(200);
+        softly.assertThat(reads.get()).as(row).isBetween(1L, many / 10L);
+      }
+      softly.assertAll();
+      assertThat(acme.facts()).filteredOn(it -> it.contains(", lot NEW-")).hasSize(many);
     }
   }
 
