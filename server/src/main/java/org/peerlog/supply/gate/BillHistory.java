@@ -181,23 +181,21 @@ final class BillHistory implements GateCheck {
     RowCursor bills = write.before.all(BOM);
     Value[] last = {};
     boolean isOwn = false;
-    boolean hadBill = false;
-    boolean wasRaw = false;
+    boolean wasKnown = false;
     while (lost.next()) {
       Value[] line = lost.row();
       Value part = line[0];
       Value supplier = line[1];
       boolean isNewPart = last.length == 0 || !last[0].equals(part);
       if (isNewPart) {
-        hadBill = had(write.before, BOM, bills, lost);
-        wasRaw = had(write.before, RAW, raw, lost);
+        wasKnown = had(write.before, RAW, raw, lost) || had(write.before, BOM, bills, lost);
       }
       if (isNewPart || !last[1].equals(supplier)) {
         isOwn = isOwn(write, supplier);
         write.history.add(KEPT, part, LEFT, supplier);
-        if (!isOwn && !hadBill) {
+        if (!isOwn && !(wasKnown && write.before.has(BOM, part))) {
           keepSeller(write, part, supplier, change);
-        } else if (isOwn && (hadBill || wasRaw)) {
+        } else if (isOwn && wasKnown) {
           write.history.add(KEPT, part, KNOWN, PEER);
         }
         if (isOwn && !supplier.equals(write.request.self())) {
