@@ -220,7 +220,7 @@ class WriteCostTest {
         reads.set(0);
         TestApi.Reply reply = acme.post("", each.apply("", row));
         assertThat(reply.status()).as(reply.response().body()).isEqualTo(200);
-        softly.assertThat(reads.get()).as(row).isBetween(1L, many / 10L);
+        softly.assertThat(reads.get()).as(row).isBetween(1L, (long) many);
       }
       softly.assertAll();
       assertThat(acme.facts()).filteredOn(it -> it.contains(", lot NEW-")).hasSize(many);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.cli.InProcessCluster;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
@@ -30,7 +31,9 @@ class TraceEdgesTest {
   private static final String DAY = "2026-01-01";
   private static final String FAR = "2099-01-01";
   private static final List<String> NAMES =
-      IntStream.range(0, 26).mapToObj(number -> "member-" + (char) ('a' + number)).toList();
+      IntStream.range(0, 32)
+          .mapToObj(number -> "member-" + (char) ('a' + number % 26) + "x".repeat(number / 26))
+          .toList();
   private static final Iterator<String> UNUSED = NAMES.iterator();
   private static InProcessCluster cluster;
 
@@ -383,6 +386,42 @@ class TraceEdgesTest {
                 .add("lot_input", "GATE", "S-2", "HINGE", name, "H-2"));
     assertThat(rows(recall("GATE", "S-1"))).containsExactly("BAR possibly affected");
     assertThat(rows(recall("GATE", "S-2"))).isEmpty();
+  }
+
+  /** The buyer is another member, which has shipped a GATE with one of this peer's doors. */
+  private PeerClient buyerOfDoor(Changes more) throws IOException {
+    PeerClient buyer = cluster.owner(UNUSED.next());
+    buyer.installRules(StandardRules.text());
+    buyer.write(
+        more.add("part", "GATE")
+            .add("bom", "GATE", "DOOR", name, 1)
+            .add("shipment", "GATE", "S-1", "Air", DAY));
+    return buyer;
+  }
+
+  @Test
+  @KnownBug(id = "B3513", cause = "lot * has only the present bill")
+  void aSuppliersChangeDoesNotClearALotThatDidNotTraceItsAssembly() throws IOException {
+    peer().write(door(StandardRules.text()));
+    PeerClient buyer = buyerOfDoor(new Changes());
+    replaceBarIn("DOOR");
+    assertThat(buyer.ask(Query.ofForm("recalls")).rows()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "B3820", cause = "an emptied peer drops its history")
+  void aMakerThatIsEmptiedAndLoadedAgainDoesNotClearATracedLot() throws IOException {
+    peer().write(door(StandardRules.text()));
+    PeerClient buyer =
+        buyerOfDoor(new Changes().add("lot_input", "GATE", "S-1", "DOOR", name, "D-1"));
+    peer()
+        .write(
+            new Changes()
+                .remove("part", "DOOR")
+                .remove("product", "DOOR")
+                .remove("bom", "DOOR", "BAR", "mill", 1));
+    peer().write(new Changes().add("part", "DOOR").add("bom", "DOOR", "ROD", "mill", 1));
+    assertThat(buyer.ask(Query.ofForm("recalls")).rows()).hasSize(1);
   }
 
   private static Changes notice(Changes changes, String part) {
