@@ -54,6 +54,29 @@ The rows lie in `lot_spelling`, the one table of 0.4.0's rules that the node kee
 
 Lot `*` has no lost lines, as the interface says, or no later lot could ever be clear. So a buyer that does not trace another member's assembly still misses what has left that assembly's bill.
 
+## One history for every change
+
+A reading of the fixes found five more ways past the history (B3515, B3516), and each was a second place that decided what a change is. The invariant is now: **whatever a write takes from the lines or sellers that the recall's own rules give, `BillHistory` keeps, and a lot is clear of it only by a mark.**
+
+An entry of the log has either rules or facts, so an install can't save its lost lines with it.
+
+| how an install keeps its lines | |
+|---|---|
+| An entry with both | A replica on 0.4.0 could not read it. Not built |
+| Refuse the install | A line in a rule's text could then never go. Not built |
+| Keep a copy of the derived lines at each write of facts | Two installs in a row pass it by. Not built |
+| The rules, then the lines | A crash between them clears the lots. Not built |
+| **The lines, then the rules** | A crash between them keeps a line that is still there, which changes no finding. The rules are stale if a lot was marked between. A client that tried again with `if_version` would take the 409 for success, so that pair is refused |
+
+A late input takes its age from its assembly's lot, which had no mark unless a change had touched its part. Taking such a lot for the oldest would have made lasting false findings wherever shipments are loaded before inputs. So every lot is marked once its peer has had a change, and the third row below is the price.
+
+One core and 2 GiB for each of two nodes, on a busy machine. These are the primary's seconds of CPU in each run.
+
+TABLE
+
+**Wrong guess:** that lost lines were slow for their lookups in the store. Those were 14% of the write, and lookups among its own removals were 63%.
+A line that a rule ends by the date leaves with no write, and is not kept.
+
 ## Tests
 
 `WorldTracesTest` builds real lots from real parts for four nights, and has three members write that down in honest ways. All 30 of its seeds failed before these fixes, four of them at a refused topic that the test has since changed.
@@ -78,6 +101,6 @@ These loads were timed on both releases. Each has 500,000 serial numbers in smal
 | the first | 14 s | 16 s, and 25 s in another run |
 | another, after a line has left the product's bill | 9 s | 61 s. It was 98 s while each lot was looked up once for each table |
 
-The second is the price of the marks: about five lookups for each new lot of a part that has lost a line. A merge with the sorted stored lots would spare most of them.
+The second was the price of about five lookups for each new lot, which a merge has since replaced.
 
 **Wrong guess:** that `form__spelt(P, L, W), lot_input(P, W, …)` runs in that order. A stored relation goes first, so each lot read all its part's inputs, and 6,000 lots missed the deadline.

@@ -1,11 +1,8 @@
 # B3564: a node of 0.4.0 takes an upgraded supplier's mark for a part, and `where-used` names products that lack the part
 
-- Status: open
+- Status: mended
 - Promises: P45, P20
-- Tests: operator/earlier_asker_takes_a_mark_for_a_part.py
-- Kind: answer
-- Symptom: Once a supplier with a `source` rule of its own is upgraded, `where-used` at a customer on 0.4.0 says that a product "may contain" an unrelated part, since "its maker gives 0 from 0 as a source".
-- Workaround: Upgrade the node that asks.
+- Tests: DossierTest, operator/earlier_asker_takes_a_mark_for_a_part.py
 
 ## How it showed
 
@@ -20,6 +17,9 @@ An independent test of the fixes found it at 4a175c79. It comes from the fixes o
 `AddedSources.markedRules` puts the rows `0, 0` and `0, 1` into `form__added_source`. The `where-used` of 0.4.0 takes every row of it for a source, and one that no bill shows may contain anything.
 `DossierTest` was given the condition `P != 0` in the same commit, which hides these rows from it.
 
-## A possible fix
+## How it was mended
 
-Send the marks only to an origin with wire version 20.
+`form__added_source` again has only rows of `source`. The kind of the rules is in a column of the sparse dossier that 0.4.0 leaves blank and does not read, so it takes no call and no test of the wire version.
+`DossierTest` has lost the condition, and failed without the fix.
+
+**Cost:** whoever may read a part's evidence learns which of three kinds its maker's rules for `source` are, even if it may not read `source`.

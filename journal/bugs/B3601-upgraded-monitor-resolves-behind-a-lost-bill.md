@@ -1,11 +1,8 @@
 # B3601: after an upgrade, the monitor resolves a recall behind a bill that was lost under 0.4.0
 
-- Status: open
+- Status: mended
 - Promises: P112, P377, P378
-- Tests: clients/upgraded_monitor_resolves_behind_a_lost_bill.py
-- Kind: false-pass
-- Symptom: If a bill is lost when the monitor's state goes to format 3, a recall or a screen that it hides is "resolved" once its other uses end. No digest says that the hidden serial number left it.
-- Workaround: Upgrade the monitor when no bill is lost, or check such a "resolved" with `peerlog recalls`.
+- Tests: MonitoredTracesTest, clients/upgraded_monitor_resolves_behind_a_lost_bill.py
 
 ## How it showed
 
@@ -18,6 +15,10 @@ An independent test of the fixes found it at 2e8d5a67. It is B3067, carried over
 
 0.4.0 has already dropped SN-1 from `affected` and raised `seen`, untold. `SecondStateFormat.opened` takes both as they are, so the finding has no use in DOOR, and was "seen" after the loss.
 
-## A possible fix
+## How it was mended
 
-At the migration, if the state has a lost bill, hold each recall and screen that was open until that bill is back. Or have the first digest name the bills that were lost, and say that earlier findings behind them may have been dropped. At least say so in the upgrade steps.
+The migration finds the bills that were lost while each alert was open. It sets the finding's `seen` to before the first, and keeps those bills' products with it. The finding stays open, as out of sight, while one of them may hide it.
+`anAlertOfTheSecondFormatStaysOpenBehindABillThatWasLostWhileItWasOpen` failed without the fix.
+
+**Cost:** the state does not say which uses were dropped, so a finding that was never in those products waits for the bill too.
+The state names no product for a lost bill that is in neither the audit nor a screen, so that one holds only the uses that the state still has.

@@ -1,11 +1,8 @@
 # B3602: a shipped lot becomes surely affected, and the digest says "no change"
 
-- Status: open
+- Status: mended
 - Promises: P112, P378
-- Tests: clients/lot_becomes_affected_untold.py
-- Kind: answer
-- Symptom: A notice for one heat is widened to all. Lots that were only possibly affected are now affected, and if any other lot already was, the digest says "no change".
-- Workaround: Treat each lot that a digest lists with "has lot *" as affected.
+- Tests: MonitoredTracesTest, clients/lot_becomes_affected_untold.py
 
 ## How it showed
 
@@ -19,6 +16,9 @@ An independent test of the fixes found it at 2e8d5a67. The cause comes from read
 
 `FindingRow.merged` keeps one status for a notice, the surest, and `LotUses.of` has no status. So neither the status nor the uses differ.
 
-## A possible fix
+## How it was mended
 
-Put "possibly" in a use's words, so that it is told among `added_products`. The reader would then also see which customers must surely be told.
+A use that is only possible ends with ", possibly affected)", and gives way to the same use if that is sure. So a change either way is among `added_products`, and frees no lot. The alerts of 0.4.0 had a status each, and are migrated exactly.
+`eachLotsStatusIsToldThoughAnotherWasAffectedAlready` failed without the fix.
+
+**Cost:** a state that an unreleased build wrote in format 3 opens, and tells its possible uses once more.

@@ -20,8 +20,7 @@ def steps(acme: Member, rivet: Member, trigger: bool) -> bool:
         acme.given(bills(), "--allow-removals")
     acme.given(SHIPPED)
 
-    rivet.command("rules", "standard")
-    rivet.nodes.put_rules(rivet.name, rivet.said + OWN_RULES)
+    rivet.nodes.put_rules(rivet.name, rivet.nodes.command("rules", "standard").stdout + OWN_RULES)
     rivet.given(bills() | SHIPPED)
     line = {"fitted": [["DOOR", "00417", "acme"]]}
     rivet.nodes.write(rivet.name, line)

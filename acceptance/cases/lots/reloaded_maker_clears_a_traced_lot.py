@@ -13,8 +13,7 @@ def gears(pin: str) -> dict[str, list[list[object]]]:
 
 
 def steps(acme: Member, rivet: Member, trigger: bool) -> bool:
-    rivet.command("rules", "standard")
-    rivet.nodes.put_rules(rivet.name, rivet.said)
+    rivet.nodes.put_rules(rivet.name, rivet.nodes.command("rules", "standard").stdout)
     before = gears("PIN")
     notices = {"notice": before.pop("notice")}
     rivet.nodes.write(rivet.name, before)

@@ -11,8 +11,7 @@ RULE = '\nbom("DOOR", "PIN", "rivet-co", 1).\n'
 
 def steps(acme: Member, rivet: Member, trigger: bool) -> bool:
     rivet.given(files(part=["PIN", "ROD"], raw=["PIN", "ROD"], notice=[notice("PIN", "rivet-co", "*")]))
-    acme.command("rules", "standard")
-    standard = acme.said
+    standard = acme.nodes.command("rules", "standard").stdout
     acme.nodes.put_rules("acme", standard + RULE)
     parts = ["DOOR", "GATE", "HINGE", "KIT"]
     lines = [[part, "ROD", "rivet-co", 1] for part in parts]

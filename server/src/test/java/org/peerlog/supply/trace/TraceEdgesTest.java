@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -422,6 +423,17 @@ class TraceEdgesTest {
                 .remove("bom", "DOOR", "BAR", "mill", 1));
     peer().write(new Changes().add("part", "DOOR").add("bom", "DOOR", "ROD", "mill", 1));
     assertThat(buyer.ask(Query.ofForm("recalls")).rows()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "B3822", cause = "only a write keeps a lost line")
+  void aLineThatARuleEndsByTheDateStaysInEarlierLots() throws IOException {
+    peer()
+        .installRules(
+            StandardRules.text() + "source(\"DOOR\", \"BAR\", mill) :- today < %s.".formatted(FAR));
+    peer().write(raw(new Changes(), "DOOR").add("shipment", "DOOR", "S-1", "Air", DAY));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+    assertThat(rows(recall("DOOR", "S-1").today(LocalDate.parse(FAR)))).isNotEmpty();
   }
 
   private static Changes notice(Changes changes, String part) {
