@@ -18,10 +18,11 @@ def steps(acme: Member, rivet: Member, trigger: bool) -> bool:
     pins = [[part, "PIN", "rivet-co", 1] for part in ("HINGE", "KIT")]
     shipped = [[part, "S-1", "Northern Air", DAY] for part in ("DOOR", "GATE", "PIN")]
     late = {"lot_input": [["GATE", "S-1", "HINGE", "acme", "H-1"]]}
-    acme.nodes.write("acme", {"part": [[part] for part in parts], "bom": lines + pins, "shipment": shipped})
+    acme.nodes.write("acme", {"part": [[part] for part in parts], "bom": lines + pins, "shipment": shipped[:2]})
     if not trigger:
         acme.nodes.write("acme", late)
     acme.nodes.write("acme", remove={"bom": pins[:1]})
+    acme.nodes.write("acme", {"shipment": shipped[2:]})
     if trigger:
         acme.nodes.write("acme", late)
         acme.nodes.put_rules("acme", standard + "\n% The line has gone.\nchanged(1).\n")

@@ -433,7 +433,7 @@ class TraceEdgesTest {
             StandardRules.text() + "source(\"DOOR\", \"BAR\", mill) :- today < %s.".formatted(FAR));
     peer().write(raw(new Changes(), "DOOR").add("shipment", "DOOR", "S-1", "Air", DAY));
     assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
-    assertThat(rows(recall("DOOR", "S-1").today(LocalDate.parse(FAR)))).isNotEmpty();
+    assertThat(rows(recall("DOOR", "S-1").on(LocalDate.parse(FAR)))).isNotEmpty();
   }
 
   private static Changes notice(Changes changes, String part) {
