@@ -72,7 +72,14 @@ A late input takes its age from its assembly's lot, which had no mark unless a c
 
 One core and 2 GiB for each of two nodes, on a busy machine. These are the primary's seconds of CPU in each run.
 
-TABLE
+| | with lookups | with merges |
+|---|---|---|
+| taking 500,000 of a million lines away. Their load took 14 to 20 | 42.5, 38.3, 40.0, 36.7 | 14.3, 13.8, 12.4, 12.5 |
+| 500,000 more lots after their part lost a line. The first took 12 to 15 | 38.9, 45.2, 38.6 | 15.1, 16.5, 14.9 |
+| the same after another part lost one | 9.8, 17.5, 13.6 | 15.0, 18.8, 14.5 |
+| `recalls` of those million lots in small letters: their part, and another | 142 and 101 | 143 and 101 |
+
+The raw lines are in [results/lost-lines.txt](results/lost-lines.txt).
 
 **Wrong guess:** that lost lines were slow for their lookups in the store. Those were 14% of the write, and lookups among its own removals were 63%.
 A line that a rule ends by the date leaves with no write, and is not kept.
