@@ -185,6 +185,31 @@ final class Simulation {
   }
 
   /**
+   * Walks are slow, and half of the twins are always full. So in those seeds where every query
+   * counts as having minutes, a walk leaves one twin for the other on its way.
+   */
+  static Coverage runWithFullTwins(long seed, boolean hasLiar, boolean tracing) {
+    var run =
+        new Simulation(
+            seed,
+            Workload::drawForWalks,
+            /* proving= */ false,
+            Learning.NONE,
+            Placement.TWINS,
+            tracing);
+    run.network.latency += SECOND / 25;
+    var loads = new Dice(seed + (1L << 41));
+    for (SimulatedNode node : run.network.nodes) {
+      int percent = loads.pick(0, 100);
+      node.busyPercent = () -> percent;
+    }
+    run.hasOutages = seed % 4 == 3;
+    Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
+    Coverage coverage = run.run();
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /**
    * Round trips take over 10 ms, so batches go directly and rounds keep another pace. Even seeds
    * learn paths, and odd ones ask pulled walks. Every third has busy nodes.
    */
@@ -288,9 +313,10 @@ final class Simulation {
         new Simulation(seed, OwnRules::new, /* proving= */ false, learning, placement, tracing);
     run.network.keyWatch = new KeyWatch(run.consortium, (OwnRules) run.consortium.workload);
     run.network.latency += choice.chance(0.25) ? SECOND / 150 : 0;
+    run.network.sealsOpenOnce = true;
     boolean keepsTables = choice.chance(0.4);
     boolean isBusy = choice.chance(0.25);
-    long older = choice.chance(0.25) ? choice.bits() & choice.bits() : 0;
+    long older = choice.chance(0.25) ? sparseBits(choice) : 0;
     for (SimulatedNode node : run.network.nodes) {
       node.kept = keepsTables ? new KeptDisk(run.scheduler, choice.split()) : null;
       node.busyPercent = () -> isBusy && choice.chance(0.7) ? 100 : 0;
@@ -314,6 +340,12 @@ final class Simulation {
     run.network.keyWatch = null; // The liar reads every frame, and passes on what it likes.
     Liar liar = run.addLiar(seed, choice.chance(0.5) ? Liar.Lie.ABOUT_CONSULTS : Liar.Lie.IN_WALKS);
     return run.run().plus(nights).plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /** About one in four is set. */
+  private static long sparseBits(Dice choice) {
+    long half = choice.bits();
+    return half & choice.bits();
   }
 
   /** Pulled walks, in which one node forges makers' calls to their certifiers, and the replies. */

@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.RecordEntries;
 import org.peerlog.datalog.engine.WalkEntries;
+import org.peerlog.datalog.engine.kept.DiskReads;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Link;
 import org.peerlog.datalog.engine.path.PathForgeries;
@@ -17,6 +18,7 @@ import org.peerlog.datalog.engine.wire.HeldRecords;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.RecordEntry;
 import org.peerlog.datalog.engine.wire.RecordToken;
+import org.peerlog.datalog.engine.wire.SealedConsults;
 import org.peerlog.datalog.engine.wire.SubgoalId;
 import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.engine.wire.Visit;
@@ -49,7 +51,8 @@ final class VisitLies {
         List.of(),
         false,
         Visit.NONE_HELD,
-        new long[] {visit.query()});
+        new long[] {visit.query()},
+        visit.consults());
   }
 
   /** To another node's visit: each of its calls has come to nothing, in one way or another. */
@@ -71,7 +74,7 @@ final class VisitLies {
       VisitReply honest, Visit visit, Row answer, IntPredicate isOwn, Dice dice) {
     List<RecordEntries.Entry> entries = RecordEntries.read(honest.records());
     List<RecordEntries.Call> calls = entries.stream().flatMap(it -> it.calls().stream()).toList();
-    if (calls.isEmpty() || isOwn.test(calls.getLast().peer())) {
+    if (calls.isEmpty() || isOwn.test(calls.getLast().callee())) {
       return null;
     }
     int flags = drawFlags(dice);
@@ -94,7 +97,7 @@ final class VisitLies {
       for (int size = held.nextGroup(), i = 0; i < size; i++) {
         Row binding = held.bindings()[i];
         long key = new ByteWriter(16).putVarint(held.peer()).putRow(binding).asRow().hash(seed);
-        if (origins.find(key, 0) instanceof byte[] record) {
+        if (origins.find(key, 0, new DiskReads(true)) instanceof byte[] record) {
           findings.addSame(RecordToken.of(binding, new Row(record, 0, record.length)));
         } else {
           findings.addOther();
@@ -156,6 +159,7 @@ final class VisitLies {
         0,
         records,
         paths,
-        word);
+        word,
+        SealedConsults.InReply.NONE);
   }
 }

@@ -64,6 +64,10 @@ final class Guesses {
     return bytes;
   }
 
+  boolean isEmpty() {
+    return byKey.isEmpty();
+  }
+
   /** For that subgoal, which has that key. */
   @Nullable KeptRecord get(int number, long key) {
     return byKey.get(key) instanceof KeptRecord guess
@@ -107,7 +111,7 @@ final class Guesses {
     }
     makeDue(first, number);
     try {
-      for (List<KeptRecord> level = List.of(first); !level.isEmpty(); ) {
+      for (List<KeptRecord> level = List.of(first); !level.isEmpty() && table.isOpen(); ) {
         level = addCallsOf(level);
       }
     } catch (MalformedException _) {
@@ -145,6 +149,9 @@ final class Guesses {
     level.forEach(each -> each.writeEntry(entries));
     for (var entry = new RecordEntry(entries.asRow(), bindingWidth); entry.next(); ) {
       while (entry.nextCall()) {
+        if (entry.parts() != WalkSubgoals.BOTH) {
+          continue; // A kept record has both, and nobody has asked for this one's calls.
+        }
         long key = table.keyOf(entry.subgoal());
         int node = byKey.containsKey(key) ? -1 : host.nodeForGuesses(entry.callee());
         if (node >= 0

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,96 @@ class PagingTest {
   }
 
   @Test
+  void pagesAloneNeverMakeMemoryShortForOthers() {
+    MemoryAccount other = budget.open(new Asker(1, "other"));
+    other.reserve(budget.limitBytes() / 4);
+    var longs = new Longs(memory);
+    for (int index = 0; index < LENGTH; index++) {
+      longs.set(index, index);
+      assertThat(other.isMemoryShort()).isFalse();
+    }
+  }
+
+  /** A name of a part and its maker's take 18 bytes, and a walk meets them again in any order. */
+  @Test
+  void aSetIsNotReadFromDiskWhileTwiceItsRowsBytesFit() {
+    var random = new SplittableRandom(1);
+    var large = new MemoryBudget(64 << 20, disk);
+    MemoryAccount account = large.open(new Asker(0, "tester"));
+    account.allowPaging();
+    var set = new RowSet(account);
+    for (int number = 0; number < 0.4 * large.limitBytes() / (2 * 18); number++) {
+      assertThat(set.add(0, part(number))).isEqualTo(number);
+      int earlier = random.nextInt(number + 1);
+      assertThat(set.find(0, part(earlier))).isEqualTo(earlier);
+    }
+    assertThat(disk.reads).isZero();
+  }
+
+  private static Row part(int number) {
+    return Row.of(Value.of(Long.toString(100_000_000_000L + number)), Value.of("m123"));
+  }
+
+  @ParameterizedTest(name = "one read in {0} steps")
+  @ValueSource(ints = {3, 1000, 100_000})
+  void deferredWritesGiveWhatPlainOnesDo(int stepsForARead) {
+    var random = new SplittableRandom(stepsForARead);
+    var longs = new DeferredLongs(memory);
+    var model = new long[LENGTH];
+    for (int step = 0; step < LENGTH; step++) {
+      int index = random.nextInt(LENGTH);
+      assertThat(longs.isZero(index)).isEqualTo(model[index] == 0);
+      if (random.nextInt(stepsForARead) == 0) {
+        assertThat(longs.get(index)).isEqualTo(model[index]);
+      }
+      long bits = random.nextBoolean() ? random.nextLong() : 1L << random.nextInt(Long.SIZE);
+      longs.add(index, bits);
+      model[index] |= bits;
+    }
+    assertThat(IntStream.range(0, LENGTH).mapToLong(longs::get).toArray()).isEqualTo(model);
+  }
+
+  @Test
+  void deferredWritesReadNothingFromTheDisk() {
+    var random = new SplittableRandom(1);
+    var longs = new DeferredLongs(memory);
+    for (int step = 0; step < LENGTH; step++) {
+      int index = LENGTH + random.nextInt(LENGTH);
+      if (longs.isZero(index)) {
+        longs.add(index, index);
+      }
+    }
+    assertThat(disk.extents).isNotEmpty();
+    assertThat(disk.reads).isZero();
+  }
+
+  @Test
+  void oneAccountsLogLeavesTheRoomToThePagesThatAnotherUses() {
+    var large = new MemoryBudget(64 << 20, disk);
+    MemoryAccount logging = large.open(new Asker(0, "tester"));
+    MemoryAccount working = large.open(new Asker(0, "tester"));
+    logging.allowPaging();
+    working.allowPaging();
+    var random = new SplittableRandom(1);
+    var log = Ints.forLog(logging);
+    var table = new Ints(working);
+    for (int size = 1; size < large.limitBytes() / 3 / Integer.BYTES; size++) {
+      log.set(size, size);
+      table.set(size, table.get(random.nextInt(size)) + 1);
+    }
+    assertThat(disk.reads).isZero();
+    assertThat(log.get(LENGTH)).isEqualTo(LENGTH);
+  }
+
+  @Test
+  void manyTablesThatEachFitDoNotFillTheMemoryTogether() {
+    for (int table = 0; table < 40; table++) {
+      new Ints(memory, 16_384).set(0, 1);
+    }
+    assertThat(memory.isMemoryShort()).isFalse();
+  }
+
+  @Test
   void aFullDiskEndsTheWorkAsTooLarge() {
     disk.mostExtents = 10;
     assertThatThrownBy(() -> fill(new Longs(memory), LENGTH))
@@ -124,6 +215,7 @@ class PagingTest {
   private static final class Disk implements SpillSpace, SpillSpace.Area {
     final List<byte[]> extents = new ArrayList<>();
     int mostExtents = Integer.MAX_VALUE;
+    int reads;
 
     @Override
     public Area open() {
@@ -141,6 +233,7 @@ class PagingTest {
       return new Extent() {
         @Override
         public void read(int offset, ByteBuffer into) {
+          reads++;
           into.put(stored, offset, into.remaining());
         }
 
