@@ -14,7 +14,7 @@ A node is *serving* if it has worked on any query in the last two seconds. It kn
 | the share | One budget, by the clock: a tenth of a worker for mappings, or a twentieth for probes, and half that at 60% busy | A mapping's time is charged to probes too, so a node that is behind looks for no more loops |
 | later rounds | The second round's starts get half as much, and from the fourth on an eighth: 0.6% | The first round finds 99.7%. The rest are insurance, and were seven eighths of the lookups |
 | slices | 2 ms, now for the mapper too | Its fuel did not count the disk |
-| frames of probes | Held for 8 s. After 4 s they leave with the next visit or reply to that node | Packets and wake-ups are what costs. That also gathers the probes of writes |
+| frames of probes | Held for 8 s, and in the second half of that they leave with the next visit or reply to that node. A wide probe, as a write's is, waits 4 s at its first step, and half as long at each next | Packets and wake-ups are what costs. That also gathers the probes of writes |
 | frames of mappings | Not held | See below. A link that a write has changed is mapped with no probe, so a rerouted loop is known in seconds |
 | a dense graph | Where two long chains fork and the path is full, one link in 16 keeps it. No query asks to map the others until they expire | The busiest node's links fell from 3.1 MB to 1.3 |
 
@@ -41,7 +41,9 @@ Each cell has before and after.
 | many loops, which writes break | 3,100 | 3,144 | 3,149 | | | 3,152 | 3,148 at 2 min |
 | the stand-in for full size: 200 million at 1 ms | | | 2,040 | 2,323 | 2,353 | 2,360 | 2,356 at 2 min |
 
-So the goals of 5 and 15 minutes hold, the second with little to spare. **What it costs:** on serving nodes, loops are learnt four to seven times as slowly, and a loop that a write closes for the first time takes a minute or two, unless an audit meets it first.
+So the goals of 5 and 15 minutes hold, the second with little to spare. **What it costs:** on serving nodes, loops are learnt four to seven times as slowly.
+
+Those runs held every probe for 8 s at each step. So a loop that a write closed for the first time took a minute or two, against P237. With the shorter holds it is known within 20 s (`ProbesTest`), and 40 writes in as many seconds send a supplier 10 frames, where they sent 5. The tables were not counted again.
 
 ## What failed, and what is left
 

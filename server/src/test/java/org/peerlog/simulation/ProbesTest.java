@@ -110,7 +110,28 @@ class ProbesTest {
 
     assertThat(nodes.get(peer(supplier).primary()).hints().count(Hints.Event.PROBES))
         .isGreaterThanOrEqualTo(40);
-    assertThat(count(Hints.Event.FRAMES)).isBetween(4L, 6L);
+    assertThat(count(Hints.Event.FRAMES)).isBetween(9L, 11L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLoopThatAWriteFirstClosesIsKnownInSecondsBesideQueriesToo(long seed) {
+    start(seed, 1000, _ -> true);
+    List<Part> loop = bills.addLoop(0.25);
+    for (int cut = 0; cut + 1 < loop.size(); cut += 4) {
+      bills.removeLine(loop.get(cut), loop.get(cut + 1));
+    }
+    load(_ -> true);
+    pass(HOUR);
+    assertThat(count(Hints.Event.MAPPINGS)).isZero();
+
+    for (int cut = 0; cut + 1 < loop.size(); cut += 4) {
+      bills.addLine(loop.get(cut), loop.get(cut + 1));
+    }
+    load(_ -> true);
+    serve(20 * SECOND);
+    assertThat(bills.partsOnLoops()).containsAll(loop);
+    assertThat(unknown()).isEmpty();
   }
 
   @Test

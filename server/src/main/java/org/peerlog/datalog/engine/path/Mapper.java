@@ -88,7 +88,7 @@ public final class Mapper {
     this.hints = hints;
     this.context = context;
     this.reader = reader;
-    this.outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS, /* holdMillis= */ 0);
+    this.outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS);
     this.mostCandidates = Math.max(1024, hints.settings().memoryBytes() / CANDIDATE_BYTES);
   }
 

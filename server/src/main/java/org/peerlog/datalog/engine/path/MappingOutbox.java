@@ -1,6 +1,10 @@
 package org.peerlog.datalog.engine.path;
 
+import static java.util.Comparator.comparingLong;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.value.ByteWriter;
 
@@ -17,28 +21,38 @@ final class MappingOutbox {
   private final Hints hints;
   private final MappingContext context;
   private final long longestWaitMillis;
-  private final long holdMillis;
   private final Int2ObjectLinkedOpenHashMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>();
+  private final NavigableSet<Draft> byHold =
+      new TreeSet<>(comparingLong(Draft::heldUntil).thenComparingInt(Draft::node));
   private long dueAt = Long.MAX_VALUE;
 
-  private record Draft(ByteWriter steps, long begunAt) {}
+  private record Draft(int node, ByteWriter steps, long begunAt, long heldUntil) {}
 
-  /**
-   * @param holdMillis while the node serves queries, a frame waits so long for more steps. In the
-   *     second half of that it may {@linkplain #sendAlong share a query's packet}.
-   */
-  MappingOutbox(Hints hints, MappingContext context, long longestWaitMillis, long holdMillis) {
+  MappingOutbox(Hints hints, MappingContext context, long longestWaitMillis) {
     this.hints = hints;
     this.context = context;
     this.longestWaitMillis = longestWaitMillis;
-    this.holdMillis = holdMillis;
   }
 
   void add(int node, MappingStep step, long now) {
+    add(node, step, now, /* holdMillis= */ 0);
+  }
+
+  /**
+   * @param holdMillis while the node serves queries, the step may wait so long for others. In the
+   *     second half of its frame's wait, that may {@linkplain #sendAlong share a query's packet}.
+   */
+  void add(int node, MappingStep step, long now, long holdMillis) {
     if (drafts.isEmpty()) {
       dueAt = now + gapMillis();
     }
-    Draft draft = drafts.computeIfAbsent(node, _ -> new Draft(new ByteWriter(256), now));
+    Draft draft = drafts.get(node);
+    if (draft == null) {
+      draft = hold(new Draft(node, new ByteWriter(256), now, now + holdMillis));
+    } else if (now + holdMillis < draft.heldUntil) {
+      byHold.remove(draft);
+      draft = hold(new Draft(node, draft.steps, draft.begunAt, now + holdMillis));
+    }
     step.writeTo(draft.steps);
     if (draft.steps.size() > FULL_BYTES) {
       sendTo(node);
@@ -49,14 +63,12 @@ final class MappingOutbox {
     if (drafts.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    return hints.isServing()
-        ? Math.max(dueAt, drafts.get(drafts.firstIntKey()).begunAt + holdMillis)
-        : dueAt;
+    return hints.isServing() ? Math.max(dueAt, byHold.first().heldUntil) : dueAt;
   }
 
   void sendIfDue(long now) {
     if (dueAt() <= now) {
-      sendTo(drafts.firstIntKey());
+      sendTo(hints.isServing() ? byHold.first().node : drafts.firstIntKey());
       dueAt = now + gapMillis();
     }
   }
@@ -64,10 +76,16 @@ final class MappingOutbox {
   /** Another frame is leaving for that node, so one more costs no packet and wakes nobody. */
   void sendAlong(int node) {
     if (drafts.get(node) instanceof Draft draft
-        && context.nowMillis() - draft.begunAt >= holdMillis / 2
+        && context.nowMillis() >= (draft.begunAt + draft.heldUntil) / 2
         && context.canSendTo(node)) {
       sendTo(node);
     }
+  }
+
+  private Draft hold(Draft draft) {
+    drafts.put(draft.node, draft);
+    byHold.add(draft);
+    return draft;
   }
 
   private long gapMillis() {
@@ -76,6 +94,7 @@ final class MappingOutbox {
 
   private void sendTo(int node) {
     Draft draft = drafts.remove(node);
+    byHold.remove(draft);
     if (context.canSendTo(node)) {
       context.send(node, new Message.Mapping(draft.steps.toArray()));
       hints.counter(Hints.Event.FRAMES).increment();

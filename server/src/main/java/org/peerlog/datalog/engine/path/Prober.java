@@ -100,7 +100,7 @@ final class Prober {
     this.context = context;
     this.reader = reader;
     this.mapper = mapper;
-    outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS, HOLD_MILLIS);
+    outbox = new MappingOutbox(hints, context, LONGEST_WAIT_MILLIS);
     waiting =
         new ProbeQueue(Math.clamp(hints.settings().memoryBytes() / PROBE_BYTES, 1024, 1 << 17));
     deep = hints.settings().deep();
@@ -266,10 +266,20 @@ final class Prober {
           outbox.add(
               peer.primary(),
               new Probe(call.peer(), callee.peer(), callee.binding(), depth + 1, left),
-              now);
+              now,
+              holdMillis(depth, credit));
         }
       }
     }
+  }
+
+  /**
+   * A write's probe is wide, and must find a loop in seconds. Few get far, so each step waits half
+   * as long as the last.
+   */
+  private static long holdMillis(int depth, int credit) {
+    boolean isWide = credit > depth;
+    return isWide ? HOLD_MILLIS >> Math.min(depth + 1, Integer.SIZE) : HOLD_MILLIS;
   }
 
   /** A link that a stranger's call has made is renewed only if its key is the peer's own. */
