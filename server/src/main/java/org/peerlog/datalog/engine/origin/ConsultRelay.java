@@ -19,7 +19,7 @@ import org.peerlog.datalog.memory.MemoryAccount;
 /**
  * Carries one attempt's {@link SealedConsults} from their callers' replies to their callees' nodes,
  * and the answers back with the calls of the subgoals that need them. The asks wait until they are
- * most of what is left to do, so that a certifier and each of its clients are visited about once
+ * much of what is left to do, so that a certifier and each of its clients are visited about once
  * for all of them. See journal/certifiers-on-the-walk.md.
  *
  * <p>Invariant: a subgoal that it has taken is called again or given to the tables, unless the
@@ -31,6 +31,9 @@ final class ConsultRelay {
 
   /** A hold takes at most one part in so many of the time that is left. */
   private static final int HOLDS_LEFT = 8;
+
+  /** The asks leave once the walk has no more calls in hand for each subgoal that waits. */
+  private static final long CALLS_PER_WAITING = 3;
 
   private static final int FULL_VISIT_BYTES = 64 << 10;
   private static final int MOST_ANSWER_BYTES = 1 << 20;
@@ -239,7 +242,7 @@ final class ConsultRelay {
     if (lane.waiting.isEmpty() || lane.visitsOut >= MOST_OUT) {
       return Long.MAX_VALUE;
     }
-    return lane.waitingBytes >= FULL_VISIT_BYTES || waitingSubgoals >= host.callsInHand()
+    return lane.waitingBytes >= FULL_VISIT_BYTES || CALLS_PER_WAITING * waitingSubgoals >= host.callsInHand()
         ? Long.MIN_VALUE
         : leaveAt;
   }

@@ -86,7 +86,7 @@ final class AskedConsults {
     } catch (MalformedException _) {
       // The origin is not to blame, and the caller's tables will ask for themselves.
     }
-    long context = SealedConsults.context(attempt.attempt, /* isAnswer= */ true);
+    long context = attempt.sealContext(/* isAnswer= */ true);
     answers.add(
         reading != null
                 && reading.hasAnswered
@@ -108,7 +108,7 @@ final class AskedConsults {
   }
 
   private @Nullable Reading open(SealedConsults.Sealed ask) {
-    long context = SealedConsults.context(attempt.attempt, /* isAnswer= */ false);
+    long context = attempt.sealContext(/* isAnswer= */ false);
     if (!(seals.open(ask.node(), context, ask.bytes()) instanceof byte[] contents)) {
       return null;
     }

@@ -11,6 +11,7 @@ import org.peerlog.datalog.engine.evaluation.QueryContext;
 import org.peerlog.datalog.engine.evaluation.Workspace;
 import org.peerlog.datalog.engine.path.SitePaths;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.SealedConsults;
 import org.peerlog.datalog.engine.wire.Terms;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.store.Pin;
@@ -37,6 +38,11 @@ public final class SiteOpening {
 
   /** The newest that is known to agree with the one that the attempt opened under. */
   private Directory confirmedDirectory;
+
+  /** Zero until they are needed. */
+  private long askContext;
+
+  private long answerContext;
 
   /**
    * @param terms of a query whose origin is in the directory
@@ -85,6 +91,15 @@ public final class SiteOpening {
 
   boolean isHere(Peer peer) {
     return terms.route().nodeOf(peer) == context.node();
+  }
+
+  /** See {@link SealedConsults#context}. */
+  long sealContext(boolean isAnswer) {
+    if (askContext == 0) {
+      askContext = SealedConsults.context(attempt, /* isAnswer= */ false);
+      answerContext = SealedConsults.context(attempt, /* isAnswer= */ true);
+    }
+    return isAnswer ? answerContext : askContext;
   }
 
   SitePaths newPaths(long id, MemoryAccount memory) {

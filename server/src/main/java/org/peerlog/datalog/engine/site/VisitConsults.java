@@ -85,7 +85,7 @@ final class VisitConsults {
       memory.release(bytes);
     }
     for (SealedConsults.Sealed each : answers) {
-      long context = SealedConsults.context(attempt.attempt, /* isAnswer= */ true);
+      long context = attempt.sealContext(/* isAnswer= */ true);
       if (seals.open(each.node(), context, each.bytes()) instanceof byte[] contents) {
         try {
           hear(each.node(), new ByteReader(contents));
@@ -141,7 +141,7 @@ final class VisitConsults {
   List<SealedConsults.Ask> takeAsks() {
     List<SealedConsults.Ask> sealed = new ArrayList<>(asks.size());
     for (Ask ask : asks) {
-      long context = SealedConsults.context(attempt.attempt, /* isAnswer= */ false);
+      long context = attempt.sealContext(/* isAnswer= */ false);
       if (seals.seal(ask.node, context, ask.contents.toArray()) instanceof byte[] bytes) {
         sealed.add(new SealedConsults.Ask(ask.callee, ask.places, bytes));
       }
