@@ -190,6 +190,28 @@ class SealedConsultsTest {
     assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS.subList(0, 4));
   }
 
+  /** Otherwise the first answer's visit would be a round, for whose end the second would wait. */
+  @Test
+  void answersThatComeAMomentApartGoBackInOneRound() {
+    String certifier = SOURCE + ".export approved. status(5, ok)." + APPROVALS;
+    Peers peers =
+        new Peers(ORIGIN, CLIENT, CLIENT.replace("@d", "@e"), certifier, certifier).withSeals();
+    peers.installAtOrigin(SOURCE + "status(0, new). component(0, 1, b). component(0, 2, c).");
+    peers.hold((_, to) -> to >= D_NODE);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    peers.pass(20);
+    peers.hold((_, to) -> to == B_NODE || to == C_NODE);
+
+    peers.release(D_NODE);
+    peers.pass(4);
+    peers.release(E_NODE);
+    peers.pass(4);
+
+    assertThat(List.of(peers.heldFor(B_NODE), peers.heldFor(C_NODE))).containsOnly(1L);
+    peers.release();
+    assertThat(peers.finish(answer).rows()).containsExactlyInAnyOrder("1 b 2030", "2 c 2029");
+  }
+
   @Test
   void nothingSealedGoesToOrFromAnOlderNode() {
     Peers peers = usual().speaking(SealedConsults.FIRST_WIRE_VERSION - 1);

@@ -78,8 +78,8 @@ final class ConsultRelay {
     /** How many calls of the walk are due or out. */
     long callsInHand();
 
-    /** A visit is to leave now, with no calls. */
-    void visitWithAsks(int node, int peer, CriticalPath path);
+    /** See {@link VisitQueues#visitPeer}. */
+    void visitWithAsks(int node, int peer, CriticalPath path, boolean isFull);
 
     /** That subgoal's second call is to be made again. */
     void offerAgain(int number);
@@ -109,6 +109,13 @@ final class ConsultRelay {
     CriticalPath path = CriticalPath.START;
     long waitingBytes;
     int visitsOut;
+
+    /** Whether a visit is to leave for it with the next round. */
+    boolean isInRound;
+
+    boolean isFull() {
+      return waitingBytes >= FULL_VISIT_BYTES;
+    }
   }
 
   ConsultRelay(Host host, MemoryAccount memory) {
@@ -179,7 +186,8 @@ final class ConsultRelay {
     List<Lane> leaving = lanes.values().stream().filter(lane -> dueAt(lane) <= now).toList();
     for (Lane lane : leaving) {
       Ask first = lane.waiting.element();
-      host.visitWithAsks(first.node, first.callee, lane.path);
+      lane.isInRound = true;
+      host.visitWithAsks(first.node, first.callee, lane.path, lane.isFull());
     }
   }
 
@@ -239,10 +247,12 @@ final class ConsultRelay {
   }
 
   private long dueAt(Lane lane) {
-    if (lane.waiting.isEmpty() || lane.visitsOut >= MOST_OUT) {
+    if (lane.waiting.isEmpty()
+        || lane.visitsOut >= MOST_OUT
+        || (lane.isInRound && !lane.isFull())) {
       return Long.MAX_VALUE;
     }
-    return lane.waitingBytes >= FULL_VISIT_BYTES || CALLS_PER_WAITING * waitingSubgoals >= host.callsInHand()
+    return lane.isFull() || CALLS_PER_WAITING * waitingSubgoals >= host.callsInHand()
         ? Long.MIN_VALUE
         : leaveAt;
   }
@@ -261,6 +271,7 @@ final class ConsultRelay {
     }
     leaveAt = waitingSubgoals == 0 ? Long.MAX_VALUE : leaveAt;
     lane.visitsOut++;
+    lane.isInRound = false;
     out.put(id, leaving);
     return leaving.stream().map(ask -> new Sealed(ask.callerNode, ask.sealed)).toList();
   }
