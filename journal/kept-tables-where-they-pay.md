@@ -31,6 +31,7 @@ Writes were not a cause: their thread took 0.4 ms an audit. Nor were tokens: sup
 - **An audit reads only what is in memory.** `KeptFolder.isInMemory` maps the block and asks the system, which takes 3 µs. It never touches the mapping, so [no signal](no-mappings.md) can come. It may look at 32 blocks, one more for each node, and one for each eight records that it finds.
 - **What was cold or scattered is fetched, and kept again, together.** If the night has that record, the audit's is a copy under a neighbouring key. To move it would take the night's records one by one into files that are evicted first.
 - **An audit has an allowance of records:** 64, and 32 for each node beyond 16. That is 12,352 among 400. It may go on only if the network is slow and the nodes are idle, by the test that already lets batches go directly. Portfolios have no bound.
+- **Among a few nodes, the guesses of an audit that outgrows its allowance go only with visits that leave anyway.** `CostIT`'s audit of 5,219 parts took 5 to 7 frames in six rounds of seven without this rule, and takes 3 with it, as a first one does. The figures below are from before it.
 
 | option | why not |
 |---|---|

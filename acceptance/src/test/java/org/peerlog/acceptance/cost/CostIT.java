@@ -40,6 +40,7 @@ class CostIT {
   private static final List<String> TIERS = LocalCluster.peers(4);
   private static final int WARM_UP_ROUNDS = 2;
   private static final int ROUNDS = 7;
+  private static final int SMALL_AUDIT_PARTS = 64;
 
   /** A write's frames include its notes for witnesses, which leave within a second. */
   private static final Duration WITNESSES_TOLD = Duration.ofSeconds(1);
@@ -108,10 +109,14 @@ class CostIT {
         "form-" + parts + "-parts",
         nodes,
         round -> ask(cluster, form.with("part", "F" + width + "-" + round), parts + 1));
-    count(
-        "kept-form-" + parts + "-parts",
-        nodes,
-        round -> ask(cluster, form.with("part", "F" + width + "-" + round), parts + 1));
+    // On loopback, a large walk is sure to use kept tables throughout only if it has minutes.
+    Query kept = parts > SMALL_AUDIT_PARTS ? form.within(Duration.ofMinutes(3)) : form;
+    Operation again =
+        round -> ask(cluster, kept.with("part", "F" + width + "-" + round), parts + 1);
+    for (int round = 0; round < WARM_UP_ROUNDS + ROUNDS; round++) {
+      var _ = again.run(round);
+    }
+    count("kept-form-" + parts + "-parts", nodes, again);
   }
 
   /** Every part has so many components, which the next tier makes. All are certified. */

@@ -3,12 +3,14 @@ package org.peerlog.datalog.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.kept.Likeness;
 import org.peerlog.datalog.engine.kept.MemoryFiles;
+import org.peerlog.datalog.engine.wire.Visit;
 
 /** When an audit uses kept tables, on a tree of 4,095 parts that b and c make by turns. */
 class KeptCostTest {
@@ -50,6 +52,26 @@ class KeptCostTest {
 
     assertThat(confirmedIn(peers.asAuditor(AUDIT))).isBetween(50L, 64L);
     assertThat(store.diskBytes()).isEqualTo(bytes).isLessThan(64 * 64);
+  }
+
+  @Test
+  void guessesThatOutgrowTheAllowanceMakeNoVisitOfTheirOwn() {
+    confirmedIn(peers.asAuditor(AUDIT));
+    List<Visit> visits = new ArrayList<>();
+    peers.tamper(
+        message -> {
+          if (message instanceof Visit visit) {
+            visits.add(visit);
+          }
+          return message;
+        });
+    peers.hold((_, to) -> to == 0);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    peers.pass(3);
+
+    assertThat(visits).as("only b is due").hasSize(1);
+    peers.release();
+    assertThat(confirmedIn(peers.finish(answer))).isPositive();
   }
 
   @Test

@@ -19,6 +19,7 @@ final class KeptAllowance {
   /** Among a few nodes, visits are full anyway, and only a small audit is spared any. */
   private static final int LEAST_RECORDS = 64;
 
+  private final boolean isAmongFew;
   private long left;
 
   /** It is asked once, and as late as may be, since a new engine has yet to learn the network. */
@@ -29,6 +30,7 @@ final class KeptAllowance {
    */
   KeptAllowance(int nodes, BooleanSupplier mayGoOn) {
     left = LEAST_RECORDS + (long) RECORDS_FOR_A_NODE * Math.max(0, nodes - Pulling.FEW_NODES);
+    isAmongFew = nodes <= Pulling.FEW_NODES;
     this.mayGoOn = mayGoOn;
   }
 
@@ -38,6 +40,11 @@ final class KeptAllowance {
       mayGoOn = null;
     }
     return left > 0;
+  }
+
+  /** A walk that outgrows it among a few nodes will visit them all in any case. */
+  boolean areGuessesWorthAVisit() {
+    return !isAmongFew || hasMore();
   }
 
   void spend() {

@@ -40,7 +40,7 @@ final class KeptTable {
   private final long seed;
   private final Tenure tenureOfNight;
   private final DiskReads reads;
-  private final KeptAllowance allowance;
+  final KeptAllowance allowance;
   final boolean hasMinutes;
 
   /** The keys of records that were not confirmed, which are replaced whatever the allowance. */

@@ -146,8 +146,9 @@ final class KeptWalk implements Guesses.Host {
     return true;
   }
 
+  /** Whether they call for a visit of their own. Otherwise they go with the next. */
   boolean hasGuessesFor(int node) {
-    return guesses.hasUnsent(node);
+    return table.allowance.areGuessesWorthAVisit() && guesses.hasUnsent(node);
   }
 
   /**
