@@ -186,7 +186,7 @@ final class Simulation {
 
   /**
    * Walks are slow, and half of the twins are always full. So in those seeds where every query
-   * counts as having minutes, a walk leaves one twin for the other on its way.
+   * counts as having minutes, a walk leaves one twin for the other on its way. In a third, origins keep tables, and with those the twins that they have left.
    */
   static Coverage runWithFullTwins(long seed, boolean hasLiar, boolean tracing) {
     var run =
@@ -202,6 +202,7 @@ final class Simulation {
     for (SimulatedNode node : run.network.nodes) {
       int percent = loads.pick(0, 100);
       node.busyPercent = () -> percent;
+      node.kept = seed % 3 == 0 ? new KeptDisk(run.scheduler, loads.split()) : null;
     }
     run.hasOutages = seed % 4 == 3;
     Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
