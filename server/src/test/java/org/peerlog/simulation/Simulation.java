@@ -186,7 +186,8 @@ final class Simulation {
 
   /**
    * Walks are slow, and half of the twins are always full. So in those seeds where every query
-   * counts as having minutes, a walk leaves one twin for the other on its way. In a third, origins keep tables, and with those the twins that they have left.
+   * counts as having minutes, a walk leaves one twin for the other on its way. In a third, origins
+   * keep tables, and with those the twins that they have left.
    */
   static Coverage runWithFullTwins(long seed, boolean hasLiar, boolean tracing) {
     var run =
