@@ -55,7 +55,25 @@ Making the rows reads about 460 MB and writes 300, against 510 and 180 before. S
 
 The third wins only until records change. A changed record lies at the files' end, so all below it waits, and is then read out of order. The losers were trials of a few lines, and were not committed.
 
-UNTUNED
+## On other graphs, and on real nodes
+
+Each is one run of each build, side by side. The last two seeds were not tuned on, and other requests held 48 MB there.
+
+| a later night, MB; before, and now | pages read | pages written | kept files read | past a cache of 256 | of 512 |
+|---|---|---|---|---|---|
+| member 394; 8.75 million parts | 6,551; 493 | 2,466; 679 | 7,686; 3,215 | 9,071; 1,856 | 3,528; 1,258 |
+| member 380; 8.48 million | 6,075; 485 | 2,340; 656 | 8,266; 3,406 | 9,779; 2,151 | 4,008; 1,286 |
+| seed 9157, member 391; about 6.4 million | 852; 356 | 549; 459 | 5,386; 2,284 | 2,977; 1,114 | 1,004; 810 |
+| seed 6203, member 388; about 6 million | 569; 285 | 459; 412 | 4,806; 2,176 | 2,244; 993 | 896; 747 |
+
+On real nodes of one core, an origin with a heap of 512 MiB had 2.3 million parts from one supplier, a quarter of whose lines named a part at random. That is a little past what fits. These are all the bytes of its system calls, in one run each.
+
+| 0.4.0; now | read, GB | written | the origin's CPU, s | wait, s |
+|---|---|---|---|---|
+| a first night | 11.1; 3.4 | 0.45; 0.43 | 20.9; 15.6 | 39; 30 |
+| the next | 10.5; 5.7 | 3.0; 0.17 | 17.7; 11.2 | 18; 12 |
+
+Every query uses these sets. In `EngineBenchmark`, three times in turn, the form `upstream` took 6.33, 5.47 and 5.30 ms before, and 5.84, 5.31 and 5.22 now. A plain audit took 4.34, 4.33 and 4.39, and now 4.44, 4.36 and 4.51: about 2% more.
 
 ## What we got wrong, and did not do
 
@@ -67,5 +85,5 @@ UNTUNED
 
 - **The origin's CPU:** 22 to 30 s for the walk and 5 to 6 for the rows, against a limit of 3.5. Paging was about 5 s of that here, with no system calls. Nothing here measures the night at full size.
 - **The kept files** take 118 bytes a part, and must be read once. That is now most of the disk's work.
-- **Past about 9 million parts** the names no longer fit beside their table, and a part that is met again is a read at random. The next step would be to number each maker's parts together.
+- **Past about 9 million parts for each 2 GiB** the names no longer fit beside their table, and a part that is met again is a read at random. The real nodes show that. The next step would be to number each maker's parts together.
 - **A dossier of several rows,** as a maker's own rules give, reads the hash of its first. That applies the log, so such a walk gains less from it. It was not measured.
