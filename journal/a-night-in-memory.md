@@ -63,8 +63,8 @@ Each is one run of each build, side by side. The last two seeds were not tuned o
 |---|---|---|---|---|---|
 | member 394; 8.75 million parts | 6,551; 493 | 2,466; 679 | 7,686; 3,215 | 9,071; 1,856 | 3,528; 1,258 |
 | member 380; 8.48 million | 6,075; 485 | 2,340; 656 | 8,266; 3,406 | 9,779; 2,151 | 4,008; 1,286 |
-| seed 9157, member 391; about 6.4 million | 852; 356 | 549; 459 | 5,386; 2,284 | 2,977; 1,114 | 1,004; 810 |
-| seed 6203, member 388; about 6 million | 569; 285 | 459; 412 | 4,806; 2,176 | 2,244; 993 | 896; 747 |
+| seed 9157, member 391; 6.5 million | 852; 356 | 549; 459 | 5,386; 2,284 | 2,977; 1,114 | 1,004; 810 |
+| seed 6203, member 388; 6.1 million | 569; 285 | 459; 412 | 4,806; 2,176 | 2,244; 993 | 896; 747 |
 
 On real nodes of one core, an origin with a heap of 512 MiB had 2.3 million parts from one supplier, a quarter of whose lines named a part at random. That is a little past what fits. These are all the bytes of its system calls, in one run each.
 
