@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.engine.wire.Message;
@@ -59,12 +60,13 @@ class SealedConsultsTest {
 
   private Peers watched(String b, String c, String d) {
     Peers peers = new Peers(ORIGIN, b, c, d, SOURCE + "status(5, ok).").withSeals();
-    peers.tamper(
-        message -> {
-          sent.add(edit.apply(message));
-          return sent.getLast();
-        });
+    peers.tamper(this::noted);
     return peers;
+  }
+
+  private Message noted(Message message) {
+    sent.add(edit.apply(message));
+    return sent.getLast();
   }
 
   private Peers usual() {
@@ -218,6 +220,25 @@ class SealedConsultsTest {
 
     assertThat(peers.asAuditor(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     assertThat(visits()).allMatch(visit -> visit.consults().equals(SealedConsults.InVisit.NONE));
+    assertThat(sent)
+        .noneMatch(each -> each instanceof VisitReply it && !it.consults().asks().isEmpty());
+  }
+
+  @Test
+  void nothingGoesByWayOfTheOriginWhereAnOperatorForbidsIt() {
+    Peers peers =
+        new Peers(
+                EngineLimits.usual(65_536),
+                ORIGIN,
+                CLIENT,
+                CLIENT,
+                ".export approved." + APPROVALS,
+                CLIENT)
+            .withSeals();
+    peers.tamper(this::noted);
+
+    assertThat(peers.asAuditor(AUDIT).rows())
+        .containsExactlyInAnyOrder("1 b 2030", "2 c 2029", "5 e none");
     assertThat(sent)
         .noneMatch(each -> each instanceof VisitReply it && !it.consults().asks().isEmpty());
   }

@@ -25,6 +25,9 @@ public record EngineLimits(
     int longWalkMillis) {
   private static final int USUAL_LONG_WALK_MILLIS = 120_000;
 
+  /** The largest value that the setting for {@link #fewNodes} takes. */
+  private static final int NEVER_RELAY = 65_536;
+
   public EngineLimits(
       int sliceFuel,
       int flushFuel,
@@ -42,6 +45,11 @@ public record EngineLimits(
         inlineFuel,
         heavyMillis,
         USUAL_LONG_WALK_MILLIS);
+  }
+
+  /** Whether its operator wants no origin to carry this node's sealed calls and answers. */
+  public boolean forbidsRelay() {
+    return fewNodes >= NEVER_RELAY;
   }
 
   public static EngineLimits usual(int fewNodes) {

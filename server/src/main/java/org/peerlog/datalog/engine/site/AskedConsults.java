@@ -109,7 +109,8 @@ final class AskedConsults {
 
   private @Nullable Reading open(SealedConsults.Sealed ask) {
     long context = attempt.sealContext(/* isAnswer= */ false);
-    if (!(seals.open(ask.node(), context, ask.bytes()) instanceof byte[] contents)) {
+    if (attempt.evaluation.limits().forbidsRelay()
+        || !(seals.open(ask.node(), context, ask.bytes()) instanceof byte[] contents)) {
       return null;
     }
     var in = new ByteReader(contents);

@@ -73,7 +73,10 @@ final class VisitConsults {
     this.agenda = agenda;
     this.seals = seals;
     memory = attempt.evaluation.memory();
-    mayAsk = originsWire >= SealedConsults.FIRST_WIRE_VERSION && attempt.terms.mayRelay();
+    mayAsk =
+        originsWire >= SealedConsults.FIRST_WIRE_VERSION
+            && attempt.terms.mayRelay()
+            && !attempt.evaluation.limits().forbidsRelay();
   }
 
   /** Takes a visit's answers, before any of its calls is run. */
