@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
@@ -11,6 +12,7 @@ import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.schedule.TimerQueue;
 import org.peerlog.datalog.engine.site.FirstVersions;
 import org.peerlog.datalog.engine.wire.Message;
+import org.peerlog.datalog.engine.wire.Pulling;
 import org.peerlog.datalog.fairness.Asker;
 import org.peerlog.datalog.memory.MemoryAccount;
 import org.peerlog.datalog.memory.MemoryLimitException;
@@ -32,6 +34,9 @@ final class KeptVersions {
 
   private static final int LONGEST_REMINDER_MILLIS = 120_000;
 
+  /** What is left of the default deadline at the first reminder. */
+  private static final int LAPSE_MILLIS = 20_000;
+
   /** Has the origin say whether that query is over. */
   interface Reminder {
     void remind(int originNode, long query, long lastAttempt);
@@ -43,6 +48,7 @@ final class KeptVersions {
   private final Reminder reminder;
   private final Map<Key, Entry> entries = new HashMap<>();
   private final LongSupplier clockMillis;
+  private final IntSupplier nodeCount;
 
   /** When versions were last lost here, as they are when a process starts. */
   private long forgotAt;
@@ -94,13 +100,23 @@ final class KeptVersions {
       Accounts accounts,
       TimerQueue timers,
       LongSupplier clockMillis,
+      IntSupplier nodeCount,
       Reminder reminder) {
+    this.nodeCount = nodeCount;
     this.reminder = reminder;
     this.clockMillis = clockMillis;
     this.forgotAt = clockMillis.getAsLong();
     this.snapshots = snapshots;
     this.accounts = accounts;
     this.timers = timers;
+  }
+
+  /**
+   * Whether a query's deadline is so near that no frame is spent on its end, by either side. Among
+   * a few nodes another visit soon brings that word, so there is nothing to save.
+   */
+  static boolean isLeftToLapse(int nodes, long millisLeft) {
+    return nodes > Pulling.FEW_NODES && millisLeft <= LAPSE_MILLIS;
   }
 
   /** For a site that is opening, and that pays for the versions until it {@link #leave}s. */
@@ -151,7 +167,9 @@ final class KeptVersions {
       drop(entry);
     } else if (entry.expiry != null) {
       entry.expiry.runNoLaterThan(entry.reviewAt(now));
-      reminder.remind(entry.key.originNode, entry.key.query, entry.lastAttempt);
+      if (!isLeftToLapse(nodeCount.getAsInt(), entry.expiresAt - SiteSlots.GRACE_MILLIS - now)) {
+        reminder.remind(entry.key.originNode, entry.key.query, entry.lastAttempt);
+      }
     }
   }
 

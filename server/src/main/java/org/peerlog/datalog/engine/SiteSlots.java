@@ -114,6 +114,7 @@ final class SiteSlots {
             accounts,
             timers,
             host::nowMillis,
+            () -> context.directory().get().nodes().size(),
             (node, query, attempt) -> sink.send(node, new Message.LeaseDue(query, attempt, 0)));
     this.replicaReads = new ReplicaReads(context.snapshots(), host, timers);
     this.context = context;

@@ -336,6 +336,12 @@ final class Peers {
     return this;
   }
 
+  /** Every link has this version from now on. */
+  Peers speaking(int version) {
+    wireVersion = version;
+    return this;
+  }
+
   /** Small batches may then travel by way of the origin. */
   Peers withSeals() {
     hasSeals = true;
