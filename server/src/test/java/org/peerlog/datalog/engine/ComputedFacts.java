@@ -151,6 +151,10 @@ record ComputedFacts(Keelworks world, Writes writes, int peer, Program program, 
   }
 
   LongArrayList billOf(long part) {
+    return InnerLevels.billOf(part, this::flatBillOf);
+  }
+
+  private LongArrayList flatBillOf(long part) {
     var bill = new LongArrayList();
     world.graph().components(part, bill);
     if (writes.of(part) instanceof Writes.Amendment made && writes.inForce(made, version)) {
