@@ -52,6 +52,10 @@ final class Round {
     isOnChain |= hasLinks;
   }
 
+  boolean awaitsAny() {
+    return !awaited.isEmpty();
+  }
+
   void heardFrom(int node, long now) {
     if (awaited.remove(node) && awaited.size() == nodes / 2) {
       long patience = (now - leftAt) * 5 / 4 + SLACK_MILLIS;
