@@ -290,7 +290,11 @@ final class Simulation {
     run.network.latency += choice.chance(0.25) ? SECOND / 150 : 0;
     boolean keepsTables = choice.chance(0.4);
     boolean isBusy = choice.chance(0.25);
-    long older = choice.chance(0.25) ? choice.bits() & choice.bits() : 0;
+    long older = 0;
+    if (choice.chance(0.25)) {
+      older = choice.bits();
+      older &= choice.bits();
+    }
     for (SimulatedNode node : run.network.nodes) {
       node.kept = keepsTables ? new KeptDisk(run.scheduler, choice.split()) : null;
       node.busyPercent = () -> isBusy && choice.chance(0.7) ? 100 : 0;

@@ -16,7 +16,9 @@ import org.peerlog.datalog.value.Value;
 
 /** What the making of one expansion has used so far: fuel, memory and facts. */
 final class Usage {
-  /** As many as the fuel of one inline call usually allows. What rests on more is not remembered. */
+  /**
+   * As many as the fuel of one inline call usually allows. What rests on more is not remembered.
+   */
   private static final int MOST_LOOKUPS = 8192;
 
   /** Each subgoal that shares a result takes on its lookups, and would fill the cache with more. */

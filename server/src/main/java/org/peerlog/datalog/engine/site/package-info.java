@@ -6,7 +6,8 @@
  * <p>A walk's subgoals come in visits, which need no site. The {@link
  * org.peerlog.datalog.engine.site.VisitServer} queues them, and a {@code VisitRun} copies their
  * records into one reply. Their calls to third peers ride in visits too: {@code VisitConsults}
- * asks, and {@code AskedConsults} answers. The few that have no record come again, to the site's {@code WalkTables}.
+ * asks, and {@code AskedConsults} answers. The few that have no record come again, to the site's
+ * {@code WalkTables}.
  *
  * <p>Any other binding that comes from another node takes this path:
  *
