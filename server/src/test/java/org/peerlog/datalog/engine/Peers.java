@@ -337,7 +337,7 @@ final class Peers {
     return this;
   }
 
-  /** Every link has this version from now on. */
+  /** From now on, that is the newest wire version of every link. */
   Peers speaking(int version) {
     wireVersion = version;
     return this;
