@@ -12,10 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.engine.path.PathSettings;
+import org.peerlog.datalog.engine.wire.Heights;
+import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.Visit;
+import org.peerlog.datalog.engine.wire.VisitReply;
+import org.peerlog.datalog.engine.wire.WalkShape;
+import org.peerlog.datalog.value.Row;
+import org.peerlog.datalog.value.Value;
 
 /** Real engines on random bills in tiers: what holding calls back saves, and what it can cost. */
 class HeldCallsTest {
@@ -33,9 +42,11 @@ class HeldCallsTest {
       """;
 
   private final Map<Part, List<Part>> bills = new HashMap<>();
+  private final Map<Integer, String> rules = new HashMap<>();
   private SplittableRandom random = new SplittableRandom(1);
   private Peers peers = new Peers("");
-  private int visits;
+  private final List<Message> sent = new ArrayList<>();
+  private UnaryOperator<byte[]> editHeights = UnaryOperator.identity();
 
   private record Part(int maker, String name) {
     String peer() {
@@ -71,7 +82,8 @@ class HeldCallsTest {
 
   @Test
   void aBillThatBeliesAllItHasSeenLosesOnlyAFewRounds() {
-    Part subject = drawWithALongChainBelowManyForks();
+    drawTiers(4);
+    Part subject = addALongChainBelowManyForks();
     start();
     int usual = audit(subject).rounds;
 
@@ -82,7 +94,8 @@ class HeldCallsTest {
 
   @Test
   void anAuditWithLittleTimeHoldsNothingBack() {
-    Part subject = drawWithALongChainBelowManyForks();
+    drawTiers(4);
+    Part subject = addALongChainBelowManyForks();
     start();
     Cost usual = audit(subject);
 
@@ -96,7 +109,7 @@ class HeldCallsTest {
   @ValueSource(longs = {11, 12, 13})
   void faultsWhileCallsAreHeldCostNoRow(long seed) {
     drawTiers(seed);
-    start();
+    startWithHeights();
     train();
     for (int turn = 0; turn < 30; turn++) {
       Part subject = top(random.nextInt(PARTS_IN_A_TIER));
@@ -112,6 +125,95 @@ class HeldCallsTest {
       }
       check(subject, peers.finish(answer));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {21, 22, 23})
+  void eachBuyerIsTaughtTheTrueHeightsOfWhatItBuysOnce(long seed) {
+    drawTiers(seed);
+    startWithHeights();
+    var _ = audit(top(0));
+    var _ = audit(top(0));
+    assertThat(lessonsSent()).isPositive();
+
+    for (Part part : below(top(0))) {
+      for (Part line : bills.getOrDefault(part, List.of())) {
+        assertThat(taughtHeight(part, line)).isEqualTo(line.maker == part.maker ? -1 : trueHeight(line));
+      }
+    }
+    var _ = audit(top(0));
+    var _ = audit(top(0));
+    assertThat(lessonsSent()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {31, 32, 33})
+  void heightsSaveAnOriginVisitsInItsFirstAuditAndCostNoRound(long seed) {
+    drawTiers(seed);
+    startWithHeights();
+    Cost untaught = audit(top(0));
+    var _ = audit(top(0));
+    peers.restartUnnoticed(0);
+
+    Cost taught = audit(top(0));
+    assertThat(taught.visits).isLessThan(untaught.visits * 9 / 10);
+    assertThat(taught.rounds).isLessThanOrEqualTo(untaught.rounds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {41, 42, 43})
+  void falseHeightsCostOnlyAFewRounds(long seed) {
+    drawTiers(seed);
+    Part subject = addALongChainBelowManyForks();
+    startWithHeights();
+    int usual = audit(subject).rounds;
+    int most = 0;
+    for (int turn = 0; turn < 30; turn++) {
+      boolean isReversed = turn % 2 == 0;
+      editHeights =
+          told -> {
+            var lies = new byte[isReversed ? told.length : random.nextInt(2 * told.length + 2)];
+            random.nextBytes(lies);
+            for (int i = 0; isReversed && i < lies.length; i++) {
+              lies[i] = (byte) (12 - told[i]);
+            }
+            return lies;
+          };
+      most = Math.max(most, audit(subject).rounds);
+    }
+    assertThat(most).isBetween(usual + 1, usual + MOST_HELD_ROUNDS);
+  }
+
+  @Test
+  void aHeightOwesNothingToAPeerThatExportsOnlyToSome() {
+    var subject = new Part(0, "top");
+    List<Part> chain = IntStream.rangeClosed(1, 6).mapToObj(maker -> new Part(maker, "p")).toList();
+    bills.put(subject, List.of(chain.getFirst()));
+    for (int i = 1; i < chain.size(); i++) {
+      bills.put(chain.get(i - 1), List.of(chain.get(i)));
+    }
+    drawTiers(5);
+    rules.put(3, RULES.replace(".export source, status.", ".export source to a, c. .export status."));
+    startWithHeights();
+    for (int turn = 0; turn < 4; turn++) {
+      var _ = audit(subject);
+    }
+
+    assertThat(trueHeight(chain.get(1))).isEqualTo(4);
+    assertThat(taughtHeight(chain.get(0), chain.get(1))).isBetween(0, 1);
+  }
+
+  @Test
+  void aNodeOfTheLastReleaseIsNeitherAskedNorTaught() {
+    drawTiers(6);
+    startWithHeights();
+    var _ = audit(top(0));
+    var _ = peers.speaking(Heights.FIRST_WIRE_VERSION - 1);
+    var _ = audit(top(0));
+
+    assertThat(sent)
+        .noneMatch(each -> each instanceof Visit visit && visit.lessons() != null)
+        .anyMatch(Visit.class::isInstance);
   }
 
   private void drawTiers(long seed) {
@@ -131,8 +233,7 @@ class HeldCallsTest {
   }
 
   /** The chain is where short ones usually are, and other calls keep the rounds going. */
-  private Part drawWithALongChainBelowManyForks() {
-    drawTiers(4);
+  private Part addALongChainBelowManyForks() {
     var subject = new Part(0, "odd");
     Part last = new Part(0, "fork0");
     bills.put(subject, List.of(top(0), last));
@@ -160,7 +261,7 @@ class HeldCallsTest {
   /** With engines that have learnt nothing. */
   private void start() {
     var programs = new StringBuilder[PEERS];
-    Arrays.setAll(programs, _ -> new StringBuilder(RULES));
+    Arrays.setAll(programs, maker -> new StringBuilder(rules.getOrDefault(maker, RULES)));
     bills.forEach(
         (part, bill) ->
             bill.forEach(
@@ -170,9 +271,62 @@ class HeldCallsTest {
     peers = new Peers(Arrays.stream(programs).map(String::valueOf).toArray(String[]::new));
     peers.tamper(
         message -> {
-          visits += message instanceof Visit ? 1 : 0;
-          return message;
+          sent.add(message);
+          return message instanceof VisitReply reply ? withEditedHeights(reply) : message;
         });
+  }
+
+  private void startWithHeights() {
+    start();
+    var _ = peers.withPaths(PathSettings.of(16 << 20, PathSettings.USUAL_DEEP));
+  }
+
+  private VisitReply withEditedHeights(VisitReply reply) {
+    return new VisitReply(
+        reply.query(),
+        reply.attempt(),
+        reply.visit(),
+        reply.criticalPath(),
+        reply.credit(),
+        reply.peers(),
+        reply.failures(),
+        reply.messages(),
+        reply.records(),
+        reply.paths(),
+        reply.confirmations(),
+        reply.consults(),
+        editHeights.apply(reply.heights()));
+  }
+
+  private long lessonsSent() {
+    return sent.stream()
+        .mapToLong(
+            each -> each instanceof Visit visit && visit.lessons() instanceof int[] all ? all.length : 0)
+        .sum();
+  }
+
+  /** As the buyer's node has been taught it, or -1. */
+  private int taughtHeight(Part buyer, Part bought) {
+    Visit any = sent.stream().filter(Visit.class::isInstance).map(Visit.class::cast).findFirst().orElseThrow();
+    long seed = Heights.seedOf(WalkShape.decode(any.shape()).goal());
+    int key = Heights.keyOf(seed, bought.maker, Row.of(Value.of(bought.name)));
+    return Heights.heightOf(peers.hints(2 * buyer.maker).heights().codeOf(key));
+  }
+
+  /** How often the longest chain below it goes from one maker to another. */
+  private int trueHeight(Part part) {
+    return bills.getOrDefault(part, List.of()).stream()
+        .mapToInt(line -> trueHeight(line) + (line.maker == part.maker ? 0 : 1))
+        .max()
+        .orElse(0);
+  }
+
+  private Set<Part> below(Part subject) {
+    Set<Part> reached = new HashSet<>();
+    for (var due = new ArrayDeque<>(List.of(subject)); !due.isEmpty(); ) {
+      bills.getOrDefault(due.remove(), List.of()).stream().filter(reached::add).forEach(due::add);
+    }
+    return reached;
   }
 
   /** On other subjects than the first six. */
@@ -188,7 +342,7 @@ class HeldCallsTest {
 
   /** Frames move only once all the engines are idle, so each round takes two steps. */
   private Cost audit(Part subject) {
-    visits = 0;
+    sent.clear();
     int steps = 0;
     Peers.Answer answer = ask(subject);
     for (; !answer.isOver(); steps++) {
@@ -198,16 +352,12 @@ class HeldCallsTest {
       peers.deliver();
     }
     check(subject, answer);
-    return new Cost(visits, steps / 2);
+    return new Cost((int) sent.stream().filter(Visit.class::isInstance).count(), steps / 2);
   }
 
   private void check(Part subject, Peers.Answer answer) {
-    Set<Part> reached = new HashSet<>();
-    for (var due = new ArrayDeque<>(List.of(subject)); !due.isEmpty(); ) {
-      bills.getOrDefault(due.remove(), List.of()).stream().filter(reached::add).forEach(due::add);
-    }
     List<String> expected = new ArrayList<>();
-    reached.forEach(part -> expected.add("%s %s ok".formatted(part.name, part.peer())));
+    below(subject).forEach(part -> expected.add("%s %s ok".formatted(part.name, part.peer())));
     assertThat(answer.verdict().isComplete()).isTrue();
     assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(expected);
   }

@@ -283,7 +283,7 @@ class KeptWalkTest {
                     it.records(),
                     it.paths(),
                     edit.apply(word),
-                    it.consults())
+                    it.consults(), VisitReply.NO_HEIGHTS)
                 : message);
   }
 

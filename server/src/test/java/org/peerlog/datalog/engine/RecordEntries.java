@@ -85,6 +85,6 @@ public final class RecordEntries {
         records,
         paths,
         like.confirmations(),
-        consults);
+        consults, VisitReply.NO_HEIGHTS);
   }
 }

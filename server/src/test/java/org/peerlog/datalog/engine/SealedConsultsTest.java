@@ -332,7 +332,7 @@ class SealedConsultsTest {
                 it.keeps(),
                 it.held(),
                 it.ended(),
-                change.apply(it, it.consults()))
+                change.apply(it, it.consults()), /* lessons= */ null)
             : message;
   }
 }

@@ -163,7 +163,7 @@ final class SupplierNode {
               keeps,
               held,
               new long[0],
-              SealedConsults.InVisit.NONE));
+              SealedConsults.InVisit.NONE, /* lessons= */ null));
     }
 
     @Override

@@ -12,7 +12,7 @@ final class CallSlack {
   static final int MOST_LEAD = 31;
 
   /** The share of calls that may prove to have had less slack than they are given. */
-  private static final double RISK = 0.01;
+  private static final double RISK = 0.005;
 
   /** Counts are halved at so many, which is some tens of audits. */
   private static final int MEMORY_CALLS = 1 << 17;

@@ -1,50 +1,62 @@
 package org.peerlog.datalog.engine.origin;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntPredicate;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.peerlog.datalog.engine.wire.Heights;
 
 /**
- * The tree by which one attempt's walk has come to its subgoals, and so the last round in which
- * each call may leave. See journal/holding-calls.md.
+ * The tree by which one attempt's walk has come to its subgoals, and so how long each call can wait
+ * without making the walk longer. See journal/holding-calls.md.
  *
- * <p>A call's <i>round</i> is the one in which it would leave if none were ever held. Its
- * <i>lead</i> is how many forks above it were passed within a node, in no round. The greater that
- * is, the less tends to lie below it, and {@link CallSlack} has learnt by how much.
+ * <p>A call can wait while another is known to have a greater {@linkplain Heights height}. Failing
+ * that, its <i>lead</i> decides: how many forks above it were passed within a node, in no round.
+ * The greater that is, the less tends to lie below it, and {@link CallSlack} has learnt by how much.
  *
- * <p>Invariant: no call is held past its round by more than {@link CallSlack#MOST_ROUNDS}, and its
- * callees inherit that delay. So a whole walk loses no more. Nothing here affects the answer.
+ * <p>Invariant: a call's <i>round</i> is the one in which it would leave if none were ever held,
+ * and it leaves at most {@link CallSlack#MOST_ROUNDS} later. So a whole walk loses no more than
+ * that, whatever it is told. Nothing here affects the answer.
  */
 final class WalkOutline {
-  /** The visits of a larger walk are full, and leave at once. */
-  private static final int MOST_SUBGOALS = 1 << 17;
+  /** Of subgoals, and of calls. The visits of a larger walk are full, and leave at once. */
+  private static final int MOST = 1 << 17;
 
   /** A walk with so many rounds is one thin chain, which says nothing of other walks. */
   private static final int MOST_ROUNDS = 31;
 
-  /** In lists that grow by half. */
-  private static final int SUBGOAL_BYTES = 11;
-
-  private static final int NO_CALLER = -1;
+  private static final int SUBGOAL_BYTES = 8;
 
   // The kinds of subgoal.
   private static final byte UNPLACED = 0;
-  private static final byte FOLLOWED = 1;
-  private static final byte VISITED = 2;
-  private static final byte LINK = 3;
+  private static final byte ROOT = 1;
+  private static final byte FOLLOWED = 2;
+  private static final byte VISITED = 3;
+  private static final byte LINK = 4;
 
   private final CallSlack slack;
+  private CallHeights heights = new CallHeights();
 
-  // By number.
-  private final IntArrayList callers = new IntArrayList(0);
-  private final ByteArrayList kinds = new ByteArrayList(0);
-  private final ByteArrayList rounds = new ByteArrayList(0);
-  private final ByteArrayList leads = new ByteArrayList(0);
+  // By number. A root is its own caller.
+  private int[] callers = IntArrays.EMPTY_ARRAY;
+  private byte[] kinds = ByteArrays.EMPTY_ARRAY;
+  private byte[] rounds = ByteArrays.EMPTY_ARRAY;
+  private byte[] leads = ByteArrays.EMPTY_ARRAY;
+  private byte[] codes = ByteArrays.EMPTY_ARRAY;
 
   private int round;
 
   /** Of any call that has been due. Kept records and full visits get ahead of the rounds. */
   private int farthestDue;
+
+  /** Of the reply that is being taken: a code for each call, by its place after the first. */
+  private byte[] told = ByteArrays.EMPTY_ARRAY;
+
+  private int firstToldPlace;
+
+  /** That reply's tallest call along a path, for which its checks stand, or -1. */
+  private int callOnPath = -1;
 
   private boolean isDropped;
 
@@ -55,30 +67,55 @@ final class WalkOutline {
   /** From now on no call is held, and nothing is learnt. */
   void drop() {
     isDropped = true;
-    callers.size(0);
-    callers.trim();
-    for (ByteArrayList list : new ByteArrayList[] {kinds, rounds, leads}) {
-      list.size(0);
-      list.trim();
-    }
+    heights = new CallHeights();
+    resize(0);
+    endReply();
+  }
+
+  boolean isDropped() {
+    return isDropped;
   }
 
   /**
-   * That subgoal's record has the calls in a range of the list.
-   *
-   * @param isOnItsNode of a callee
+   * @param firstPlace that of its records' first call
    */
-  void addRecord(int caller, IntArrayList callees, int from, int to, IntPredicate isOnItsNode) {
+  void beginReply(byte[] heightCodes, int firstPlace) {
+    told = heightCodes;
+    firstToldPlace = firstPlace;
+  }
+
+  /** Once its records and its hints of paths have been taken. */
+  void endReply() {
+    told = ByteArrays.EMPTY_ARRAY;
+    callOnPath = -1;
+  }
+
+  /**
+   * That subgoal's record has the calls in a range of the reply's places.
+   *
+   * @param nodeOf a subgoal
+   */
+  void addRecord(int caller, IntArrayList places, int from, int to, IntUnaryOperator nodeOf) {
     if (from == to || !placeAsRoot(caller)) {
       return;
     }
-    for (int i = from; i < to && makeRoom(callees.getInt(i)); i++) {
-      int callee = callees.getInt(i);
-      if (kinds.getByte(callee) == UNPLACED) {
-        boolean isFollowed = isOnItsNode.test(callee);
-        int lead = leads.getByte(caller) + (isFollowed && to - from > 1 ? 1 : 0);
-        callers.set(callee, caller);
-        place(callee, isFollowed ? FOLLOWED : VISITED, rounds.getByte(caller) + (isFollowed ? 0 : 1), lead);
+    int node = nodeOf.applyAsInt(caller);
+    for (int place = from; place < to && makeRoom(places.getInt(place)); place++) {
+      int callee = places.getInt(place);
+      boolean isFollowed = nodeOf.applyAsInt(callee) == node;
+      int code = isFollowed ? CallHeights.FOLLOWED : toldAt(place);
+      heights.add(caller, callee, code);
+      if (kinds[callee] == UNPLACED) {
+        callers[callee] = caller;
+        codes[callee] = (byte) Math.max(code, Heights.UNKNOWN);
+        if (isFollowed) {
+          place(callee, FOLLOWED, rounds[caller], leads[caller] + (to - from > 1 ? 1 : 0));
+        } else {
+          place(callee, VISITED, rounds[caller] + 1, leads[caller]);
+        }
+        if (Heights.isOnPath(code) && (callOnPath < 0 || code > codes[callOnPath])) {
+          callOnPath = callee;
+        }
       }
     }
   }
@@ -86,19 +123,30 @@ final class WalkOutline {
   /** A path has led to it. All the links of a path come in one round, and none is to wait. */
   void addLink(int number) {
     if (placeAsRoot(number)) {
-      int caller = callers.getInt(number);
-      boolean followsLink = caller != NO_CALLER && kinds.getByte(caller) == LINK;
-      place(number, LINK, rounds.getByte(followsLink ? caller : number), 0);
+      int caller = callers[number];
+      place(number, LINK, rounds[kinds[caller] == LINK ? caller : number], 0);
     }
   }
 
-  /** That call is due. Returns the last round in which it may leave. */
-  int lastRoundFor(int number) {
-    if (number >= kinds.size() || kinds.getByte(number) != VISITED) {
-      return 0;
+  /** That call is due at a node. */
+  void addCall(int number, Urgency urgency) {
+    if (number < 0 || number >= kinds.length || kinds[number] != VISITED) {
+      urgency.leaveBy(0);
+      return;
     }
-    farthestDue = Math.max(farthestDue, rounds.getByte(number));
-    return rounds.getByte(number) + slack.roundsFor(leads.getByte(number));
+    farthestDue = Math.max(farthestDue, rounds[number]);
+    int byLead = rounds[number] + slack.roundsFor(leads[number]);
+    if (codes[number] == Heights.UNKNOWN) {
+      urgency.leaveBy(byLead);
+    } else {
+      urgency.leaveBy(rounds[number] + CallSlack.MOST_ROUNDS);
+      urgency.leaveByIfTallest(Heights.heightOf(codes[number]), byLead);
+    }
+  }
+
+  /** A check of a path is due at a node. */
+  void addCheck(Urgency urgency) {
+    addCall(callOnPath, urgency);
   }
 
   /** Returns its number. */
@@ -108,54 +156,63 @@ final class WalkOutline {
   }
 
   /** For a walk that has come to its end. */
-  void teachSlack() {
-    byte[] ends = rounds.toByteArray();
+  void teach(CallHeights.Pupil pupil) {
+    byte[] ends = rounds.clone();
     int last = 0;
     for (int number = ends.length - 1; number >= 0; number--) { // A callee is numbered later.
       last = Math.max(last, ends[number]);
-      int caller = callers.getInt(number);
-      if (caller != NO_CALLER && ends[number] > ends[caller]) {
-        ends[caller] = ends[number];
-      }
+      ends[callers[number]] = (byte) Math.max(ends[callers[number]], ends[number]);
     }
-    if (last < MOST_ROUNDS) {
+    if (last > 0 && last < MOST_ROUNDS) {
       for (int number = 0; number < ends.length; number++) {
-        if (kinds.getByte(number) == VISITED) {
-          slack.count(leads.getByte(number), last - ends[number]);
+        if (kinds[number] == VISITED) {
+          slack.count(leads[number], last - ends[number]);
         }
       }
       slack.review();
+      heights.teach(number -> kinds[number] == LINK, pupil);
     }
   }
 
   long memoryBytes() {
-    return (long) SUBGOAL_BYTES * kinds.size();
+    return (long) SUBGOAL_BYTES * kinds.length + heights.memoryBytes();
+  }
+
+  private int toldAt(int place) {
+    int index = place - firstToldPlace;
+    return index >= 0 && index < told.length ? Heights.codeIn(told[index]) : CallHeights.NOT_TOLD;
   }
 
   /** Unless it has a place: the walk began there, or a site has named it. */
   private boolean placeAsRoot(int number) {
-    if (makeRoom(number) && kinds.getByte(number) == UNPLACED) {
-      place(number, FOLLOWED, round, 0);
+    if (makeRoom(number) && kinds[number] == UNPLACED) {
+      callers[number] = number;
+      place(number, ROOT, round, 0);
     }
     return !isDropped;
   }
 
   private void place(int number, byte kind, int itsRound, int lead) {
-    kinds.set(number, kind);
-    rounds.set(number, (byte) Math.min(itsRound, MOST_ROUNDS));
-    leads.set(number, (byte) Math.min(lead, CallSlack.MOST_LEAD));
+    kinds[number] = kind;
+    rounds[number] = (byte) Math.min(itsRound, MOST_ROUNDS);
+    leads[number] = (byte) Math.min(lead, CallSlack.MOST_LEAD);
   }
 
   private boolean makeRoom(int number) {
-    if (number >= MOST_SUBGOALS) {
+    if (!isDropped && (number >= MOST || heights.size() >= MOST)) {
       drop();
     }
-    while (!isDropped && kinds.size() <= number) {
-      callers.add(NO_CALLER);
-      kinds.add(UNPLACED);
-      rounds.add((byte) 0);
-      leads.add((byte) 0);
+    if (!isDropped && number >= kinds.length) {
+      resize(2 * Integer.highestOneBit(number | 16));
     }
     return !isDropped;
+  }
+
+  private void resize(int subgoals) {
+    callers = Arrays.copyOf(callers, subgoals);
+    kinds = Arrays.copyOf(kinds, subgoals);
+    rounds = Arrays.copyOf(rounds, subgoals);
+    leads = Arrays.copyOf(leads, subgoals);
+    codes = Arrays.copyOf(codes, subgoals);
   }
 }

@@ -46,7 +46,11 @@ public final class Hints {
     }
   }
 
+  /** Heights may take one part in so many of the memory for paths, beside that. */
+  private static final int HEIGHTS_SHARE = 16;
+
   private final PathSettings settings;
+  private final LineHeights heights;
   private final Map<Event, LongAdder> counts = new EnumMap<>(Event.class);
 
   /** Encoded links, which take half the memory of objects, by their subgoals' fingerprints. */
@@ -83,6 +87,7 @@ public final class Hints {
   public Hints(PathSettings settings, byte[] secret, LongSupplier wallMillis) {
     this.wallMillis = wallMillis;
     this.settings = settings;
+    heights = new LineHeights(settings.memoryBytes() / HEIGHTS_SHARE);
     this.secret = Tickets.secretForPaths(secret);
     for (Event event : Event.values()) {
       counts.put(event, new LongAdder());
@@ -115,6 +120,11 @@ public final class Hints {
     while (bytes > settings.memoryBytes()) {
       forget(byName.firstEntry().getValue());
     }
+  }
+
+  /** They are not saved. */
+  public LineHeights heights() {
+    return heights;
   }
 
   public synchronized List<Link> links() {

@@ -239,7 +239,7 @@ public final class VisitServer implements SlicedWork {
                 ? new VisitReply.Paths(done.hints(), paths.nonce(), checked, versions, lossMillis)
                 : VisitReply.Paths.NONE,
             done.confirmations(),
-            done.consults());
+            done.consults(), HeightReplies.exchange(visit, done.records(), requireNonNull(walk).shape, attempt));
     failures.clear();
     bytesSent += sink.send(originNode(), reply);
   }
@@ -256,6 +256,7 @@ public final class VisitServer implements SlicedWork {
         + visit.held().length
         + visit.consults().memoryBytes()
         + (long) Long.BYTES * visit.ended().length
+        + (visit.lessons() instanceof int[] lessons ? (long) Integer.BYTES * lessons.length : 0)
         + (long) Message.ENTRY_BYTES * (visit.checks().size() + visit.versions().size());
   }
 }

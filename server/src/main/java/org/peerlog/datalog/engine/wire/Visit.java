@@ -1,6 +1,7 @@
 package org.peerlog.datalog.engine.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.ByteReader;
 import org.peerlog.datalog.value.ByteWriter;
 
@@ -20,6 +21,7 @@ import org.peerlog.datalog.value.ByteWriter;
  * @param held encoded {@link HeldRecords}, of this node's peers; empty if there are none
  * @param ended see {@link EndedQueries}
  * @param consults only for a node of {@link SealedConsults#FIRST_WIRE_VERSION}
+ * @param lessons of {@link Heights}; null unless the reply is to have heights
  */
 public record Visit(
     long query,
@@ -36,7 +38,7 @@ public record Visit(
     boolean keeps,
     byte[] held,
     long[] ended,
-    SealedConsults.InVisit consults)
+    SealedConsults.InVisit consults, int @Nullable [] lessons)
     implements Message.OfVisit, Message.Opening {
   public static final int FIRST_WIRE_VERSION = 19;
 
@@ -50,6 +52,7 @@ public record Visit(
   private static final int KEEPS = 2;
   private static final int HAS_HELD = 4;
   private static final int HAS_CONSULTS = 8;
+  private static final int HAS_LESSONS = 16;
 
   /**
    * @param period that of the hint which named the link
@@ -59,6 +62,7 @@ public record Visit(
   void writeTo(ByteWriter out) {
     int flags = (isLong ? IS_LONG : 0) | (keeps ? KEEPS : 0) | (held.length > 0 ? HAS_HELD : 0);
     flags |= consults.isEmpty() ? 0 : HAS_CONSULTS;
+    flags |= lessons == null ? 0 : HAS_LESSONS;
     out.putVarint(id).putVarint(flags).putBytes(terms);
     Fields.put(criticalPath, out).putVarint(millisLeft).putBytes(shape);
     PeerCodec.encodeVersions(versions, out);
@@ -73,11 +77,14 @@ public record Visit(
     if (!consults.isEmpty()) {
       consults.writeTo(out);
     }
+    if (lessons != null) {
+      Heights.writeLessons(lessons, out);
+    }
   }
 
   static Visit readFrom(long query, long attempt, ByteReader in) {
     int id = in.getInt();
-    int flags = in.getInt(IS_LONG | KEEPS | HAS_HELD | HAS_CONSULTS);
+    int flags = in.getInt(IS_LONG | KEEPS | HAS_HELD | HAS_CONSULTS | HAS_LESSONS);
     return new Visit(
         query,
         attempt,
@@ -95,6 +102,6 @@ public record Visit(
         EndedQueries.read(in),
         (flags & HAS_CONSULTS) == 0
             ? SealedConsults.InVisit.NONE
-            : SealedConsults.InVisit.readFrom(in));
+            : SealedConsults.InVisit.readFrom(in), (flags & HAS_LESSONS) == 0 ? null : Heights.readLessons(in));
   }
 }

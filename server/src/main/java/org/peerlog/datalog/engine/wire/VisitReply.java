@@ -19,6 +19,7 @@ import org.peerlog.datalog.value.Row;
  * @param records a run of {@link RecordEntry}s
  * @param confirmations null unless the visit has held records
  * @param consults only for an origin of {@link SealedConsults#FIRST_WIRE_VERSION}
+ * @param heights a code of {@link Heights} for each call of its records, or none at all
  */
 public record VisitReply(
     long query,
@@ -32,8 +33,9 @@ public record VisitReply(
     Row records,
     Paths paths,
     @Nullable Confirmations confirmations,
-    SealedConsults.InReply consults)
+    SealedConsults.InReply consults, byte[] heights)
     implements Message.OfVisit {
+  public static final byte[] NO_HEIGHTS = {};
 
   /**
    * @param hints one for each call that has reached a link: the period, its ticket, and its path
@@ -60,6 +62,7 @@ public record VisitReply(
   private static final int HAS_PATHS = 1;
   private static final int HAS_CONFIRMATIONS = 2;
   private static final int HAS_CONSULTS = 4;
+  private static final int HAS_HEIGHTS = 8;
 
   /**
    * @param packed the records, which may have been compressed
@@ -70,7 +73,7 @@ public record VisitReply(
         .putVarint(
             (hasPaths ? HAS_PATHS : 0)
                 | (confirmations == null ? 0 : HAS_CONFIRMATIONS)
-                | (consults.isEmpty() ? 0 : HAS_CONSULTS));
+                | (consults.isEmpty() ? 0 : HAS_CONSULTS) | (heights.length == 0 ? 0 : HAS_HEIGHTS));
     Fields.put(criticalPath, out).putVarint(credit - 1);
     PeerCodec.encodePeerWork(peers, out);
     PeerCodec.encodeFailures(failures, out);
@@ -91,11 +94,14 @@ public record VisitReply(
     if (!consults.isEmpty()) {
       consults.writeTo(out);
     }
+    if (heights.length > 0) {
+      out.putBytes(heights);
+    }
   }
 
   static VisitReply readFrom(long query, long attempt, ByteReader in) {
     int visit = in.getInt();
-    int flags = in.getInt(HAS_PATHS | HAS_CONFIRMATIONS | HAS_CONSULTS);
+    int flags = in.getInt(HAS_PATHS | HAS_CONFIRMATIONS | HAS_CONSULTS | HAS_HEIGHTS);
     CriticalPath criticalPath = Fields.criticalPath(in);
     int credit = 1 + in.getInt(Integer.MAX_VALUE - 1);
     List<Message.PeerWork> peers = PeerCodec.peerWork(in);
@@ -121,7 +127,7 @@ public record VisitReply(
         (flags & HAS_CONFIRMATIONS) == 0 ? null : Confirmations.readFrom(in),
         (flags & HAS_CONSULTS) == 0
             ? SealedConsults.InReply.NONE
-            : SealedConsults.InReply.readFrom(in));
+            : SealedConsults.InReply.readFrom(in), (flags & HAS_HEIGHTS) == 0 ? NO_HEIGHTS : in.getBytes());
   }
 
   private static Paths readPaths(ByteReader in) {

@@ -17,8 +17,8 @@ class CallSlackTest {
   @Test
   void aLeadGetsTheSlackThatNearlyAllItsCallsHad() {
     see(900, 2, 3);
-    see(95, 2, 2);
-    see(5, 2, 0);
+    see(98, 2, 2);
+    see(2, 2, 0);
 
     assertThat(slack.roundsFor(2)).isEqualTo(2);
     assertThat(slack.roundsFor(1)).isZero();
@@ -29,7 +29,7 @@ class CallSlackTest {
     see(1000, 2, 60);
     assertThat(slack.roundsFor(9)).isEqualTo(CallSlack.MOST_ROUNDS);
 
-    see(200, 9, 0);
+    see(300, 9, 0);
     assertThat(slack.roundsFor(9)).isZero();
   }
 
