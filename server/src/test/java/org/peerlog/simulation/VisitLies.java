@@ -51,7 +51,8 @@ final class VisitLies {
         false,
         Visit.NONE_HELD,
         new long[] {visit.query()},
-        visit.consults(), visit.lessons());
+        visit.consults(),
+        visit.lessons());
   }
 
   /** To another node's visit: each of its calls has come to nothing, in one way or another. */
@@ -159,6 +160,7 @@ final class VisitLies {
         records,
         paths,
         word,
-        SealedConsults.InReply.NONE, VisitReply.NO_HEIGHTS);
+        SealedConsults.InReply.NONE,
+        VisitReply.NO_HEIGHTS);
   }
 }

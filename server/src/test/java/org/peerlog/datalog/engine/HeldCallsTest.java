@@ -138,7 +138,8 @@ class HeldCallsTest {
 
     for (Part part : below(top(0))) {
       for (Part line : bills.getOrDefault(part, List.of())) {
-        assertThat(taughtHeight(part, line)).isEqualTo(line.maker == part.maker ? -1 : trueHeight(line));
+        assertThat(taughtHeight(part, line))
+            .isEqualTo(line.maker == part.maker ? -1 : trueHeight(line));
       }
     }
     var _ = audit(top(0));
@@ -193,7 +194,8 @@ class HeldCallsTest {
       bills.put(chain.get(i - 1), List.of(chain.get(i)));
     }
     drawTiers(5);
-    rules.put(3, RULES.replace(".export source, status.", ".export source to a, c. .export status."));
+    rules.put(
+        3, RULES.replace(".export source, status.", ".export source to a, c. .export status."));
     startWithHeights();
     for (int turn = 0; turn < 4; turn++) {
       var _ = audit(subject);
@@ -301,13 +303,21 @@ class HeldCallsTest {
   private long lessonsSent() {
     return sent.stream()
         .mapToLong(
-            each -> each instanceof Visit visit && visit.lessons() instanceof int[] all ? all.length : 0)
+            each ->
+                each instanceof Visit visit && visit.lessons() instanceof int[] all
+                    ? all.length
+                    : 0)
         .sum();
   }
 
   /** As the buyer's node has been taught it, or -1. */
   private int taughtHeight(Part buyer, Part bought) {
-    Visit any = sent.stream().filter(Visit.class::isInstance).map(Visit.class::cast).findFirst().orElseThrow();
+    Visit any =
+        sent.stream()
+            .filter(Visit.class::isInstance)
+            .map(Visit.class::cast)
+            .findFirst()
+            .orElseThrow();
     long seed = Heights.seedOf(WalkShape.decode(any.shape()).goal());
     int key = Heights.keyOf(seed, bought.maker, Row.of(Value.of(bought.name)));
     return Heights.heightOf(peers.hints(2 * buyer.maker).heights().codeOf(key));
@@ -337,7 +347,8 @@ class HeldCallsTest {
   }
 
   private Peers.Answer ask(Part subject) {
-    return peers.start("?- source(%s, P, M), status@M(P, S).".formatted(subject.name), false, false);
+    return peers.start(
+        "?- source(%s, P, M), status@M(P, S).".formatted(subject.name), false, false);
   }
 
   /** Frames move only once all the engines are idle, so each round takes two steps. */

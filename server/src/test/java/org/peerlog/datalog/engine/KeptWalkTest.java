@@ -283,7 +283,8 @@ class KeptWalkTest {
                     it.records(),
                     it.paths(),
                     edit.apply(word),
-                    it.consults(), VisitReply.NO_HEIGHTS)
+                    it.consults(),
+                    VisitReply.NO_HEIGHTS)
                 : message);
   }
 

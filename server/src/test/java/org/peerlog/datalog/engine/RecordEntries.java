@@ -92,6 +92,7 @@ public final class RecordEntries {
         records,
         paths,
         like.confirmations(),
-        consults, VisitReply.NO_HEIGHTS);
+        consults,
+        VisitReply.NO_HEIGHTS);
   }
 }

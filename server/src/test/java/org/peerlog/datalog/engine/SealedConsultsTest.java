@@ -332,7 +332,8 @@ class SealedConsultsTest {
                 it.keeps(),
                 it.held(),
                 it.ended(),
-                change.apply(it, it.consults()), /* lessons= */ null)
+                change.apply(it, it.consults()),
+                /* lessons= */ null)
             : message;
   }
 }

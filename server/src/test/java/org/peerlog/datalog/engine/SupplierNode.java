@@ -163,7 +163,8 @@ final class SupplierNode {
               keeps,
               held,
               new long[0],
-              SealedConsults.InVisit.NONE, /* lessons= */ null));
+              SealedConsults.InVisit.NONE,
+              /* lessons= */ null));
     }
 
     @Override

@@ -319,7 +319,8 @@ class VisitServerTest {
         /* keeps= */ false,
         Visit.NONE_HELD,
         new long[0],
-        SealedConsults.InVisit.NONE, /* lessons= */ null);
+        SealedConsults.InVisit.NONE,
+        /* lessons= */ null);
   }
 
   /** However many copies arrive, the node must send one frame. */

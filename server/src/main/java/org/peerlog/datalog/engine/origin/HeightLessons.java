@@ -13,7 +13,8 @@ final class HeightLessons {
   private static final int MOST = 1 << 16;
 
   /** The oldest first. */
-  private final Int2ObjectLinkedOpenHashMap<IntArrayList> byNode = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<IntArrayList> byNode =
+      new Int2ObjectLinkedOpenHashMap<>();
 
   private int count;
 

@@ -13,7 +13,8 @@ import org.peerlog.datalog.engine.wire.Heights;
  *
  * <p>A call can wait while another is known to have a greater {@linkplain Heights height}. Failing
  * that, its <i>lead</i> decides: how many forks above it were passed within a node, in no round.
- * The greater that is, the less tends to lie below it, and {@link CallSlack} has learnt by how much.
+ * The greater that is, the less tends to lie below it, and {@link CallSlack} has learnt by how
+ * much.
  *
  * <p>Invariant: a call's <i>round</i> is the one in which it would leave if none were ever held,
  * and it leaves at most {@link CallSlack#MOST_ROUNDS} later. So a whole walk loses no more than

@@ -29,9 +29,12 @@ final class HeightReplies {
     for (var entry = new RecordEntry(records, shape.bindingWidth()); entry.next(); ) {
       while (entry.nextCall()) {
         boolean leaves =
-            attempt.directory.peer(entry.callee()) instanceof Peer callee && !attempt.isHere(callee);
+            attempt.directory.peer(entry.callee()) instanceof Peer callee
+                && !attempt.isHere(callee);
         int code =
-            leaves ? known.codeOf(Heights.keyOf(seed, entry.callee(), entry.binding())) : Heights.UNKNOWN;
+            leaves
+                ? known.codeOf(Heights.keyOf(seed, entry.callee(), entry.binding()))
+                : Heights.UNKNOWN;
         codes.add((byte) code);
       }
     }

@@ -239,7 +239,8 @@ public final class VisitServer implements SlicedWork {
                 ? new VisitReply.Paths(done.hints(), paths.nonce(), checked, versions, lossMillis)
                 : VisitReply.Paths.NONE,
             done.confirmations(),
-            done.consults(), HeightReplies.exchange(visit, done.records(), requireNonNull(walk).shape, attempt));
+            done.consults(),
+            HeightReplies.exchange(visit, done.records(), requireNonNull(walk).shape, attempt));
     failures.clear();
     bytesSent += sink.send(originNode(), reply);
   }

@@ -38,7 +38,8 @@ public record Visit(
     boolean keeps,
     byte[] held,
     long[] ended,
-    SealedConsults.InVisit consults, int @Nullable [] lessons)
+    SealedConsults.InVisit consults,
+    int @Nullable [] lessons)
     implements Message.OfVisit, Message.Opening {
   public static final int FIRST_WIRE_VERSION = 19;
 
@@ -102,6 +103,7 @@ public record Visit(
         EndedQueries.read(in),
         (flags & HAS_CONSULTS) == 0
             ? SealedConsults.InVisit.NONE
-            : SealedConsults.InVisit.readFrom(in), (flags & HAS_LESSONS) == 0 ? null : Heights.readLessons(in));
+            : SealedConsults.InVisit.readFrom(in),
+        (flags & HAS_LESSONS) == 0 ? null : Heights.readLessons(in));
   }
 }

@@ -33,7 +33,8 @@ public record VisitReply(
     Row records,
     Paths paths,
     @Nullable Confirmations confirmations,
-    SealedConsults.InReply consults, byte[] heights)
+    SealedConsults.InReply consults,
+    byte[] heights)
     implements Message.OfVisit {
   public static final byte[] NO_HEIGHTS = {};
 
@@ -73,7 +74,8 @@ public record VisitReply(
         .putVarint(
             (hasPaths ? HAS_PATHS : 0)
                 | (confirmations == null ? 0 : HAS_CONFIRMATIONS)
-                | (consults.isEmpty() ? 0 : HAS_CONSULTS) | (heights.length == 0 ? 0 : HAS_HEIGHTS));
+                | (consults.isEmpty() ? 0 : HAS_CONSULTS)
+                | (heights.length == 0 ? 0 : HAS_HEIGHTS));
     Fields.put(criticalPath, out).putVarint(credit - 1);
     PeerCodec.encodePeerWork(peers, out);
     PeerCodec.encodeFailures(failures, out);
@@ -127,7 +129,8 @@ public record VisitReply(
         (flags & HAS_CONFIRMATIONS) == 0 ? null : Confirmations.readFrom(in),
         (flags & HAS_CONSULTS) == 0
             ? SealedConsults.InReply.NONE
-            : SealedConsults.InReply.readFrom(in), (flags & HAS_HEIGHTS) == 0 ? NO_HEIGHTS : in.getBytes());
+            : SealedConsults.InReply.readFrom(in),
+        (flags & HAS_HEIGHTS) == 0 ? NO_HEIGHTS : in.getBytes());
   }
 
   private static Paths readPaths(ByteReader in) {
