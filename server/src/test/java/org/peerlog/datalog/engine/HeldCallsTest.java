@@ -31,7 +31,8 @@ class HeldCallsTest {
   private static final int PEERS = 25;
   private static final int TIERS = 7;
   private static final int PARTS_IN_A_TIER = 12;
-  private static final int MOST_HELD_ROUNDS = 4;
+  private static final int MOST_ROUNDS_BY_LEAD = 4;
+  private static final int MOST_ROUNDS_BY_HEIGHT = 8;
   private static final String RULES =
       """
       .export source, status.
@@ -89,7 +90,7 @@ class HeldCallsTest {
 
     start();
     train();
-    assertThat(audit(subject).rounds).isBetween(usual + 1, usual + MOST_HELD_ROUNDS);
+    assertThat(audit(subject).rounds).isBetween(usual + 1, usual + MOST_ROUNDS_BY_LEAD);
   }
 
   @Test
@@ -182,7 +183,28 @@ class HeldCallsTest {
           };
       most = Math.max(most, audit(subject).rounds);
     }
-    assertThat(most).isBetween(usual + 1, usual + MOST_HELD_ROUNDS);
+    assertThat(most).isBetween(usual + 1, usual + MOST_ROUNDS_BY_HEIGHT);
+  }
+
+  @Test
+  void theChecksOfALoopWaitTooAndTheLoopStillTakesNoRoundsOfItsOwn() {
+    drawTiers(7);
+    startWithHeights();
+    int withoutLoop = audit(top(0)).rounds;
+    for (int maker = 1; maker < PEERS; maker++) {
+      bills.put(new Part(maker, "scrap"), List.of(new Part(maker % (PEERS - 1) + 1, "scrap")));
+    }
+    var subject = new Part(0, "top");
+    bills.put(subject, List.of(top(0), new Part(2, "scrap")));
+    startWithHeights();
+    assertThat(audit(subject).rounds).isGreaterThanOrEqualTo(PEERS - 1);
+    peers.pass(5000);
+    var _ = audit(subject);
+    long atOnce = visitsWithOnlyChecks();
+    var _ = audit(subject);
+
+    assertThat(audit(subject).rounds).isLessThanOrEqualTo(withoutLoop + 1);
+    assertThat(visitsWithOnlyChecks()).isLessThan(atOnce);
   }
 
   @Test
@@ -298,6 +320,12 @@ class HeldCallsTest {
         reply.confirmations(),
         reply.consults(),
         editHeights.apply(reply.heights()));
+  }
+
+  private long visitsWithOnlyChecks() {
+    return sent.stream()
+        .filter(each -> each instanceof Visit visit && visit.calls().length == 0)
+        .count();
   }
 
   private long lessonsSent() {

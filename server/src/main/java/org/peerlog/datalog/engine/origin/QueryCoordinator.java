@@ -640,6 +640,9 @@ public final class QueryCoordinator {
     check(
         !missing.isEmpty() || runningAttempt().isComplete(),
         "a query was about to be called complete with work outstanding");
+    if (missing.isEmpty()) {
+      runningAttempt().teach();
+    }
     factory.concludeWalk();
     load.ending();
     become(new Done());

@@ -17,7 +17,7 @@ import org.peerlog.datalog.engine.wire.Heights;
  * much.
  *
  * <p>Invariant: a call's <i>round</i> is the one in which it would leave if none were ever held,
- * and it leaves at most {@link CallSlack#MOST_ROUNDS} later. So a whole walk loses no more than
+ * and it leaves at most {@link #MOST_HELD_ROUNDS} later. So a whole walk loses no more than
  * that, whatever it is told. Nothing here affects the answer.
  */
 final class WalkOutline {
@@ -26,6 +26,9 @@ final class WalkOutline {
 
   /** A walk with so many rounds is one thin chain, which says nothing of other walks. */
   private static final int MOST_ROUNDS = 31;
+
+  /** On the word of heights. With half as many, an audit takes 7% more visits. */
+  private static final int MOST_HELD_ROUNDS = 8;
 
   private static final int SUBGOAL_BYTES = 8;
 
@@ -140,7 +143,7 @@ final class WalkOutline {
     if (codes[number] == Heights.UNKNOWN) {
       urgency.leaveBy(byLead);
     } else {
-      urgency.leaveBy(rounds[number] + CallSlack.MOST_ROUNDS);
+      urgency.leaveBy(rounds[number] + MOST_HELD_ROUNDS);
       urgency.leaveByIfTallest(Heights.heightOf(codes[number]), byLead);
     }
   }
