@@ -17,8 +17,8 @@ import org.peerlog.datalog.engine.wire.Heights;
  * much.
  *
  * <p>Invariant: a call's <i>round</i> is the one in which it would leave if none were ever held,
- * and it leaves at most {@link #MOST_HELD_ROUNDS} later. So a whole walk loses no more than
- * that, whatever it is told. Nothing here affects the answer.
+ * and it leaves at most {@link #MOST_HELD_ROUNDS} later. So a whole walk loses no more than that,
+ * whatever it is told. Nothing here affects the answer.
  */
 final class WalkOutline {
   /** Of subgoals, and of calls. The visits of a larger walk are full, and leave at once. */
