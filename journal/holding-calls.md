@@ -1,0 +1,79 @@
+# Fewer frames for an audit: no late ends, and calls held back
+
+## The problem
+
+At full size a few one-core suppliers are full, and their cost is frames. In `RelayBenchmark`, at 400 nodes and 40 ms, a cold audit took about 780: 366 visits, their replies, and 52 frames that only said that it was over.
+It needs 135 nodes, so each was visited 2.7 times. The goal was 520, on Keelworks and on a graph with deep bills inside each maker, with no worse p99.
+
+RESULTS
+
+## Frames that are no visit
+
+| frame | an audit had | now |
+|---|---|---|
+| an end that no visit took along within 10 s | 46 to 73 | 0 to 2 |
+| a node's question whether a query is over | under 1 | under 1 |
+| pings | 0 to 6, at nodes that are behind | unchanged |
+| visits with only the checks of a loop | 14 in the model | they wait for other calls, once the loop's height is known |
+| holds | none, without a fault or a third copy | unchanged |
+| bookings | not counted: the benchmark has no admission | unchanged |
+
+A node drops a query 2 s after its deadline by itself. Leaving out only the ends that come after the deadline does nothing for the default of 30 s, since the node asks after 10 s, which takes two frames.
+So among more than 16 nodes, neither side now spends a frame on a query that had 30 s or less. A node of 0.4.0 still asks, and so is still told.
+
+**The cost** is that a copy keeps such a reader for up to 32 s, and not 10. The end still rides in the next visit, and a list of four is still sent. So a copy has at most three more readers for each engine that asks it, against its limit of 3,000.
+Among a few nodes the next visit comes soon, so nothing changed there, and the promise check still finds nothing held 30 s after the last request.
+
+## Which calls can wait
+
+A call can miss a round if another has a longer chain below it, and its node may then be needed anyway. A model with no engine tried the rules, on five graphs. [Its lines and its code](results/holding-calls.md) are kept.
+*Deep* scatters each bill's lines over up to three nested sub-assemblies of its maker, and *innermost* puts them all in the last. *Random* has lines of any lower level, and in *makers* each member makes only two levels.
+
+| visits, and rounds | Keelworks | deep | innermost | random | makers |
+|---|---|---|---|---|---|
+| nothing held | 382, 6.43 | 382, 6.43 | 382, 6.43 | 357, 6.24 | 233, 6.75 |
+| true heights, given for nothing | 256, 6.48 | 256, 6.48 | | 228, 6.25 | 144, 6.75 |
+| depth, with one slack for each origin (6fce8282, reverted) | 306, 6.48 | 378, 6.54 | 373, 6.66 | 308, 6.30 | 214, 6.75 |
+| **slack by lead,** at a risk of 0.3% | 299, 6.48 | 364, 6.61 | 299, 6.48 | 310, 6.28 | 217, 6.75 |
+| the same at 2% | 299, 6.48 | 340, 7.02 | 299, 6.48 | 309, 6.28 | 198, 6.79 |
+| the chance of being the tallest, by growth, depth and the maker's own levels | 285, 6.80 | 308, 8.51 | 298, 7.97 | 285, 6.60 | 193, 6.82 |
+| the same by growth, depth and maker | 285, 6.82 | 314, 8.53 | 308, 7.99 | 287, 6.84 | 193, 7.32 |
+| a logistic regression on 18 features | 306, 7.28 | 312, 7.81 | | 287, 7.67 | 193, 6.87 |
+
+**No statistic of the origin's gained much on the deep graph without paying in rounds.** We had expected the sizes of bills, or the maker, to foretell a height. They do, but a round has hundreds of calls, and one wrong guess among them costs it.
+The best single regression had 307 visits in 6.85 rounds there, after 400 audits, and did not repeat that with small changes. So the fallback is the simple table: a call's *lead* counts the forks above it that a node passed by itself. A level with one line is no fork.
+
+### Taught heights
+
+Only knowledge of the part helps on the deep graph. We had guessed that a cold audit would meet few known parts. But a quarter of the lines at each level are catalogue items, so most calls lie below one.
+
+| in the model, before an audit of a new subject | calls known | Keelworks | deep |
+|---|---|---|---|
+| 2,000 audits, at 8 billion facts | 13% | 304 of 382 | 368 |
+| 10,000 | 42% | 297 | 345 |
+| 250 at 20 million facts, which is like 100,000 | 82% | 274 of 370 | 295 |
+| the same, with the checks of loops held too | 82% | 265 | 285 |
+| 2,500, which is like a million | 93% | 257 | 266 |
+
+So an origin works out the heights of a complete walk, and its next visit to each node teaches those that the node's reply had wrong or lacked. The node keeps 28 bits of a hash and four of height for each, in a table that grows to 8 MiB. Its replies have one byte for each call.
+There is no frame for this, and no work in the background.
+
+- **What it shows.** A height comes only from records, which any member may ask for, and is given only for a call that the reply lists anyway. It does show that some query has passed that line, and it may be out of date. SECURITY.md says so.
+- **What a lie costs.** Any member can teach false heights. A call leaves at most eight rounds after it would have, and its callees inherit that, so a walk loses no more. A query with under 3 s left holds nothing.
+- **Eight rounds, not four.** With every height known, a bound of four left 288 visits of 393, and eight left 271, at no longer a wait. The model had made it three visits or so; real rounds are more ragged.
+- **Among 16 nodes or fewer,** and in a retry, nothing is held or taught.
+
+| rejected | why |
+|---|---|
+| Portfolios teach | Their walks keep no lines, and heights of five million parts would need them all, in pages. It would not be free |
+| Each node asks its suppliers for heights when idle | A new protocol, and several passes over all bills. Not built |
+| Only the origin remembers heights | It shows nothing to anybody, but learns 400 times as slowly, and kept tables know more of the same parts |
+| A part's unknown height is that of its known siblings | 3 visits fewer, for up to 0.2 rounds |
+
+## What stands in the way
+
+STANDS
+
+## Tests
+
+`EndedQueriesTest` counts the ends. `HeldCallsTest` runs real engines on random bills against a plain search: true heights, false ones, a private peer, a loop, faults and a node of 0.4.0. `CallSlackTest` and `LineHeightsTest` have the two tables.

@@ -1,0 +1,1 @@
+# Raw lines for holding calls back
