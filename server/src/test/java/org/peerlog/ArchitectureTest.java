@@ -13,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMember;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -137,14 +139,30 @@ class ArchitectureTest {
         .check(PEERLOG);
   }
 
-  /** A mapped page that the disk can't give is an error in whatever code runs later. */
+  /**
+   * A mapped page that the disk can't give is an error in whatever code runs later. So one class
+   * may map a file, and can do nothing with the mapping but ask whether it is in memory.
+   */
   @Test
-  void noFileIsMapped() {
+  void noMappedFileIsTouched() {
     noClasses()
+        .that()
+        .doNotHaveSimpleName("KeptFolder")
         .should()
         .callCodeUnitWhere(
             target(fullNameMatching("java\\.nio\\.channels\\.FileChannel\\.map\\(.*")))
         .check(PEERLOG);
+    JavaClass folder = PEERLOG.get("org.peerlog.server.node.KeptFolder");
+    assertThat(folder.getCodeUnitCallsFromSelf())
+        .map(call -> call.getTarget().getFullName())
+        .filteredOn(name -> name.matches(".*(MemorySegment|MappedByteBuffer|FileChannel\\.map).*"))
+        .containsExactlyInAnyOrder(
+            "java.nio.channels.FileChannel.map(java.nio.channels.FileChannel$MapMode, long, long,"
+                + " java.lang.foreign.Arena)",
+            "java.lang.foreign.MemorySegment.isLoaded()");
+    assertThat(folder.getMembers())
+        .flatMap(JavaMember::getAllInvolvedRawTypes)
+        .noneMatch(type -> type.isEquivalentTo(MemorySegment.class));
   }
 
   private static ClassesShould coreShouldNot() {
