@@ -86,6 +86,7 @@ final class CatchUp {
       case ReplicationMessage.Install(long pieces) when current.isReceiving() -> {
         current.catchUpReceiver.install(pieces, copy::withdraw);
         copy.host.recallKeptVersions();
+        copy.readers.saveLossAtStart(); // The new state has none.
       }
       case ReplicationMessage.Confirm(long taken, Position end) when current.feed != null -> {
         current.feed.confirm(taken);

@@ -209,6 +209,7 @@ final class Primary extends Replicator {
     for (Reconciliation other : reconciliations(each -> each != current && each.unjudged == null)) {
       leave(other.partner, "the primary is catching up from the other replica");
     }
+    readers.saveLossAtStart();
     catchUp.expect(current.partnersLog);
     current.takesLog = true;
     catchUp.offerToResume(current);

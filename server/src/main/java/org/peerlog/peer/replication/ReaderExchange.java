@@ -79,6 +79,18 @@ final class ReaderExchange {
     return copy.isServing() ? copy.readable() : Math.min(versionAtStart, copy.store.lastVersion());
   }
 
+  /**
+   * Goes before a primary's log is made longer by a replica's, whose kept versions come only later.
+   * After one more restart its log would not show that it has lost readers of earlier versions, and
+   * it might open its epoch with the other replica, which never had them.
+   */
+  void saveLossAtStart() {
+    if (copy.hasThreeCopies && !copy.isServing()) {
+      long version = readersVersion();
+      host.heardReaderLosses(List.of(), /* hasMissedNoWrite= */ false, version, version);
+    }
+  }
+
   void take(Reconciliation from, ReplicationMessage.Readers theirs) {
     if (hasMissedNoWrite(from)) {
       // One of two replicas may have lost a Show, while writes went on with the other.

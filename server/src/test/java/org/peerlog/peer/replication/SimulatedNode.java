@@ -79,6 +79,9 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   /** This copy's and its partner's, as last heard. */
   List<Long> lostReadersVersions = List.of();
 
+  /** Of all that this copy has saved as its own. */
+  long earliestLostVersion = Long.MAX_VALUE;
+
   final Map<OpenQuery, Long> keptVersions = new HashMap<>();
   final Map<Long, Long> versionAges = new HashMap<>();
   long windowBytes = Long.MAX_VALUE / 2;
@@ -375,6 +378,7 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   public void heardReaderLosses(
       List<ReaderLoss> losses, boolean isServing, long ownVersion, long partnersVersion) {
     lostReadersVersions = List.of(ownVersion, partnersVersion);
+    earliestLostVersion = Math.min(earliestLostVersion, ownVersion);
   }
 
   @Override
@@ -388,7 +392,11 @@ final class SimulatedNode implements ReplicatorHost, ReadIndex.Host {
   }
 
   @Override
-  public void recallKeptVersions() {}
+  public void recallKeptVersions() {
+    if (isUp()) { // It has installed a checkpoint, which has no losses.
+      earliestLostVersion = Long.MAX_VALUE;
+    }
+  }
 
   @Override
   public Map<OpenQuery, Long> keptVersions() {

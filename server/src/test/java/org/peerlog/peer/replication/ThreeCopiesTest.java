@@ -210,6 +210,53 @@ class ThreeCopiesTest {
     assertThat(peer.node(2).keptVersions.values()).containsExactly(2L);
   }
 
+  /** The second kill comes once the replica that was skipped has logged the write too. */
+  @ParameterizedTest(name = "the disk is empty: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPrimaryThatLostAWriteAndIsKilledAgainKeepsOrDoubtsItsReadersVersion(boolean isEmpty) {
+    for (int trial = 0; trial < 200; trial++) {
+      var random = new SplittableRandom(trial);
+      var three = new PlacedPeer(random, 5, List.of(0, 1, 2));
+      assertThat(three.heal()).isTrue();
+      long first = trial % 2 == 0 ? 1 : 12; // An empty disk then needs a checkpoint.
+      for (int i = 0; i < first; i++) {
+        var _ = three.write(0, 0);
+        three.deliverAll();
+      }
+      Image old = isEmpty ? Image.EMPTY : three.node(0).disk();
+      three.node(0).readerLosses = List.of(new ReaderLoss(true, 0, 0, 0));
+      three.node(1).readerLosses = three.node(0).readerLosses;
+      three.node(2).readerLosses = three.node(0).readerLosses;
+      three.kill(1);
+      assertThat(three.read(0)).isCompletedWithValue(true);
+      var write = three.write(0, 0);
+      three.deliverAll();
+      assertThat(write).isCompletedWithValue(first + 1);
+
+      three.kill(0);
+      SimulatedNode primary = three.node(0);
+      primary.replaceDisk(old);
+      primary.keptVersions.clear();
+      primary.earliestLostVersion = Long.MAX_VALUE;
+      three.start(0);
+      three.start(1);
+      List<PlacedPeer.Link> links = three.linksOf(0);
+      for (int step = 0; step < 2000 && three.node(1).store().lastVersion() <= first; step++) {
+        if (step % 200 == 0) {
+          three.tick(0);
+        }
+        var _ = links.get(random.nextInt(links.size())).step();
+      }
+      three.kill(0);
+      three.link(2, 0).frames.clear();
+      assertThat(three.heal()).isTrue();
+
+      assertThat(primary.keptVersions.containsValue(first) || primary.earliestLostVersion <= first)
+          .as("trial " + trial)
+          .isTrue();
+    }
+  }
+
   @Test
   void bothReplicasTakeALargeWriteAndStayInStep() {
     var write = peer.write(0, 5);
