@@ -53,5 +53,4 @@ With a read of 24 µs the night lasts 30 s, and the rule gave little: the last e
 
 `FullTwinTest` has the rule's cases. `tools/simulate --twins --far` runs it amid faults; 4,000 seeds passed on an earlier form and 2,000 on the last, a quarter of them with a liar. About one seed in twenty has a move.
 
-That scenario first added 100 ms to each hop, and now adds 40. At 100, one seed in 583 called a peer unreachable that had been back for over 4 s, in a query that had made no move. With moves turned off, one in 1,500 left a site open for longer than the judge allows.
-We took both for the judge's fixed times on so slow a network, **and did not trace them.** They were seeds 235 and 602, before the scenario had kept tables.
+Those runs added 40 ms to each hop, since two seeds had failed at 100. [The faults were the judge's](bugs/B3922-judge-assumed-a-quick-network.md), and it is 100 again.

@@ -19,3 +19,4 @@ The model took every crash for a lost disk, yet went on serving the latest write
 The 200 seeds run in three ways: no crash loses a disk; every crash does, as before the narrowing; and every crash does unless no other disk has the latest write.
 The last lets two disks go at once, and demands a right or incomplete answer. Seed 5103507 passes in it. It still fails with `--lost-disks=ALL`, where both disks that had the write are lost. That is a lost write, which `ThreeCopiesTest` judges.
 The needless `version_gone` of other seeds is B510.
+That seed later lost its meaning: see [B3921](B3921-model-primary-meets-the-wrong-replica.md).

@@ -28,7 +28,10 @@ import org.peerlog.datalog.value.Row;
 
 /** Whom each query has called, read from the batches themselves and not from what sites report. */
 final class Calls {
-  private record Sent(long attempt, long id, int from, Set<Integer> callees) {}
+  /**
+   * @param isAsk whether it only asks the origin to carry those calls
+   */
+  private record Sent(long attempt, long id, int from, Set<Integer> callees, boolean isAsk) {}
 
   private record Sealed(int from, long at, Set<Integer> callees) {}
 
@@ -45,7 +48,12 @@ final class Calls {
       case Message.TableCalls visit ->
           note(visit, visit.id(), from, peersIn(WalkEntries.read(visit.calls())));
       case Visit visit -> note(visit, 0, from, peersIn(WalkEntries.read(visit.calls())));
-      case VisitReply reply -> note(reply, 0, from, calleesIn(reply));
+      case VisitReply reply -> {
+        note(reply, 0, from, calleesIn(reply));
+        Set<Integer> asked = new HashSet<>();
+        reply.consults().asks().forEach(ask -> asked.add(ask.peer()));
+        add(reply, new Sent(reply.attempt(), 0, from, asked, /* isAsk= */ true));
+      }
       case Message.Report report -> {
         note(report, 0, from, calleesIn(report.batch()));
         report
@@ -93,8 +101,13 @@ final class Calls {
    * The peers that the origin has called in that attempt, or must know another to have called.
    *
    * @param isInVerdict whether it counts that work. A report may wait for its turn.
+   * @param takesAsks of a peer. The origin drops an ask for any other, which so is not called.
    */
-  Set<Integer> knownToOrigin(Audit audit, long attempt, Predicate<Message.PeerWork> isInVerdict) {
+  Set<Integer> knownToOrigin(
+      Audit audit,
+      long attempt,
+      Predicate<Message.PeerWork> isInVerdict,
+      Predicate<Integer> takesAsks) {
     Set<Integer> peers = new HashSet<>();
     for (Sent each : of(audit)) {
       boolean isKnown =
@@ -102,7 +115,9 @@ final class Calls {
               || (reported.get(each.id) instanceof List<Message.PeerWork> makers
                   && makers.stream().allMatch(isInVerdict));
       if (each.attempt == attempt && isKnown) {
-        peers.addAll(each.callees);
+        each.callees.stream()
+            .filter(peer -> !each.isAsk || takesAsks.test(peer))
+            .forEach(peers::add);
       }
     }
     return peers;
@@ -113,8 +128,11 @@ final class Calls {
   }
 
   private void note(Message message, long id, int from, Set<Integer> callees) {
-    sent.computeIfAbsent(message.query(), _ -> new ArrayList<>())
-        .add(new Sent(message.attempt(), id, from, callees));
+    add(message, new Sent(message.attempt(), id, from, callees, /* isAsk= */ false));
+  }
+
+  private void add(Message message, Sent calls) {
+    sent.computeIfAbsent(message.query(), _ -> new ArrayList<>()).add(calls);
   }
 
   private static Set<Integer> peersIn(List<WalkEntries.Entry> entries) {
@@ -126,7 +144,6 @@ final class Calls {
     for (RecordEntries.Entry entry : RecordEntries.read(reply.records())) {
       entry.calls().forEach(call -> peers.add(call.callee()));
     }
-    reply.consults().asks().forEach(ask -> peers.add(ask.peer()));
     return peers;
   }
 

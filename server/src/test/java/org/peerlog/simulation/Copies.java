@@ -88,7 +88,9 @@ final class Copies implements Snapshots {
   public Pin addReader(Peer peer, QueryReader reader) {
     if (isInTurn && isServing(peer) && !(isSkippable(peer) && isHolding())) {
       History history = consortium.history(peer);
-      history.firstReceipts.putIfAbsent(reader.query().id(), history.latest());
+      if (history.firstReceipts.putIfAbsent(reader.query().id(), history.latest()) == null) {
+        history.onFirstReceipt.run();
+      }
     }
     return readersOf(peer).add(reader);
   }

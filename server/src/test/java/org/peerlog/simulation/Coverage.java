@@ -22,6 +22,8 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     run.count("frames", wiretap.frames());
     run.count("visits", wiretap.visits());
     run.count("asks that visits carried", wiretap.asks());
+    run.count("heights: lessons", wiretap.lessons());
+    run.count("heights: given in replies", wiretap.heights());
     run.count("visits of long walks", wiretap.longVisits());
     run.count("polls of a full node's twin", wiretap.twinPolls());
     run.count("frames with a walk's calls for tables", wiretap.tableCalls());
@@ -41,6 +43,10 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     run.count(
         "repeated, with rows", audits.stream().filter(audit -> !audit.rows.isEmpty()).count());
     return run;
+  }
+
+  static Coverage of(String what, long count) {
+    return new Coverage(new TreeMap<>(Map.of(what, count)), 0);
   }
 
   static Coverage ofNights(List<Audit> audits) {

@@ -53,6 +53,8 @@ final class History {
   /** By query, the latest version when a copy first received it. */
   final Map<Long, Long> firstReceipts = new HashMap<>();
 
+  Runnable onFirstReceipt = () -> {};
+
   History(LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
     readers = new ReaderPair(clockMillis);

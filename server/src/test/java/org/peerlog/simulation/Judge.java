@@ -42,6 +42,9 @@ record Judge(
   /** Far more than any query needs, even if it has to wait out every fault that heals. */
   static final long TIME_ENOUGH = 60 * SECOND;
 
+  /** The product's default, and enough too for a consortium whose nodes are close. */
+  static final long USUAL_TIME = 30 * SECOND;
+
   /** Enough for a link to be lost or restored, and then for the longest pause and a poll. */
   private static final long TIME_TO_NOTICE = 4 * SECOND;
 
@@ -144,7 +147,10 @@ record Judge(
                 consortium.directory.peer(work.peer()) instanceof Peer peer
                     && verdict.versions().containsKey(Consortium.name(peer))
                     && requireNonNull(verdict.work().get(Consortium.name(peer))).tuplesShipped()
-                        >= work.tuplesShipped());
+                        >= work.tuplesShipped(),
+            id ->
+                consortium.directory.peer(id) instanceof Peer peer
+                    && peer.nodes().stream().noneMatch(audit.node.seemedOlder::contains));
     // A node that was paused has yet to find out what has happened meanwhile.
     boolean hasHadTime =
         scheduler.now() - Math.max(audit.askedAt, audit.node.resumedAt()) > TIME_TO_NOTICE;
@@ -181,10 +187,18 @@ record Judge(
       audit.require(
           !(reasons.contains(Missing.Reason.UNREACHABLE)
               && hasHadTime
-              && nemesis.wellFor(peer) > TIME_TO_NOTICE),
+              && nemesis.wellFor(peer) > TIME_TO_NOTICE
+              && !isFalselySilent(audit, peer)),
           "a peer that is back is called unreachable",
           name);
     }
+  }
+
+  /** Whether a false alarm lasts, at the origin and at this moment, about each copy that works. */
+  private boolean isFalselySilent(Audit audit, Peer peer) {
+    return peer.nodes().stream()
+        .filter(node -> nemesis.isWell(peer, node))
+        .allMatch(node -> network.link(audit.node.id, node).isLongSilent());
   }
 
   /** So a peer that only a hint or a kept record names is never blamed, even if it is dead. */
@@ -324,7 +338,8 @@ record Judge(
     long asOf = audit.question.asOf().getOrDefault(missing.peer(), history.latest());
     PeerState named = history.at(Math.min(asOf, history.latest()));
     boolean overdue = scheduler.now() >= audit.deadline();
-    boolean hurried = audit.question.timeLeft().toNanos() < TIME_ENOUGH;
+    long stalled = wiretap.stalls.of(audit.id, scheduler.now());
+    boolean hurried = audit.question.timeLeft().toNanos() - stalled < USUAL_TIME;
     return switch (missing.reason()) {
       case UNREACHABLE ->
           // If the copy that was asked stops serving, the client is sent to the other at once.

@@ -78,6 +78,25 @@ final class Nemesis {
     return weather != Weather.FAIR;
   }
 
+  /** Unless the weather is fair, these nodes crash now, and what they have sent is lost. */
+  boolean crashUnheard(List<SimulatedNode> nodes) {
+    if (weather == Weather.FAIR) {
+      return false;
+    }
+    calmAt = Math.max(calmAt, scheduler.now() + 1 + LONGEST_FAULT);
+    for (SimulatedNode node : nodes) {
+      Fault crash = crash(node);
+      Fault silence = sever("silence", links(node, 1));
+      beginAndHeal(
+          new Fault(
+              "unheard " + crash.name(),
+              () -> List.of(silence, crash).forEach(each -> each.begin().run()),
+              () -> List.of(silence, crash).forEach(each -> each.end().run())),
+          1);
+    }
+    return true;
+  }
+
   /** Faults begin within the given time from now. */
   void plan(long window) {
     if (weather == Weather.FAIR) {
@@ -128,13 +147,22 @@ final class Nemesis {
       List<SimulatedNode> running =
           peer.nodes().stream().map(network.nodes::get).filter(SimulatedNode::isRunning).toList();
       boolean isWell =
-          network.lossRate == 0
-              && running.stream()
-                  .filter(node -> !peer.maySkip(node.id))
-                  .anyMatch(node -> node.copies.isServing(peer) && !cutNodes.contains(node.id));
+          network.lossRate == 0 && running.stream().anyMatch(node -> isWell(peer, node, cutNodes));
       note(wellSince, peer, isWell);
       note(downSince, peer, running.isEmpty());
     }
+  }
+
+  /** Whether no fault touches that copy, and it can answer alone. */
+  boolean isWell(Peer peer, int node) {
+    return isWell(peer, network.nodes.get(node), network.nodesWithCuts());
+  }
+
+  private static boolean isWell(Peer peer, SimulatedNode node, Set<Integer> cutNodes) {
+    return node.isRunning()
+        && !peer.maySkip(node.id)
+        && node.copies.isServing(peer)
+        && !cutNodes.contains(node.id);
   }
 
   private void note(Map<Peer, Long> since, Peer peer, boolean holds) {
@@ -307,13 +335,17 @@ final class Nemesis {
 
   private Fault isolate(SimulatedNode node) {
     int ways = dice.between(1, 3);
+    return sever("isolation (" + ways + ") of n" + node.id, links(node, ways));
+  }
+
+  private List<Network.Link> links(SimulatedNode node, int ways) {
     List<Network.Link> links = new ArrayList<>();
     for (SimulatedNode other : network.nodes) {
       if (other.id != node.id) {
         links.addAll(between(node.id, other.id, ways));
       }
     }
-    return sever("isolation (" + ways + ") of n" + node.id, links);
+    return links;
   }
 
   private Fault cut() {

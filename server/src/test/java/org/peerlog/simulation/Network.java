@@ -110,7 +110,8 @@ final class Network {
     }
 
     void send(byte[] honest) {
-      byte[] frame = liar == null ? honest : liar.onSend(from.id, to.id, honest);
+      byte[] sent = heightLies == null ? honest : heightLies.onSend(from.id, honest);
+      byte[] frame = liar == null ? sent : liar.onSend(from.id, to.id, sent);
       used = true;
       if (keyWatch != null) {
         keyWatch.onFrame(to.id, frame);
@@ -123,6 +124,7 @@ final class Network {
       long arrival = scheduler.now() + slowness * delay();
       lastArrival = reorders ? arrival : Math.max(arrival, lastArrival);
       latestArrival = Math.max(latestArrival, lastArrival);
+      passage.arrivesAt(lastArrival);
       carry(frame, passage, lastArrival - scheduler.now());
       if (dice.chance(duplicateRate)) {
         carry(frame, passage, lastArrival - scheduler.now() + echo());
@@ -215,6 +217,10 @@ final class Network {
           });
     }
 
+    boolean isLongSilent() {
+      return suspicion.isLasting();
+    }
+
     boolean answers() {
       return to.isRunning() && cuts == 0 && link(to.id, from.id).cuts == 0;
     }
@@ -228,6 +234,7 @@ final class Network {
 
   double lossRate;
   @Nullable Liar liar;
+  @Nullable HeightLies heightLies;
   @Nullable KeyWatch keyWatch;
 
   private final Scheduler scheduler;

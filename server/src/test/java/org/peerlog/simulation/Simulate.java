@@ -83,6 +83,12 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--three-copies", description = "Give most peers a second replica.")
   boolean threeCopies;
 
+  @Option(names = "--crashes", description = "With --three-copies, crash those that had a write.")
+  boolean crashes;
+
+  @Option(names = "--many", description = "Walk among many nodes; goes with --liar and --outages.")
+  boolean many;
+
   @Option(
       names = "--lost-disks",
       description = "Of three copies that crash: ${COMPLETION-CANDIDATES}.")
@@ -136,6 +142,12 @@ final class Simulate implements Callable<Integer> {
   private Coverage run(long seed) {
     if (ownRules) {
       return Simulation.runWithOwnRules(seed, trace);
+    }
+    if (many) {
+      return Simulation.runAmongManyNodes(seed, liar, outages, trace);
+    }
+    if (threeCopies && crashes) {
+      return Simulation.runWithCrashesAfterWrites(seed, lostDisks, trace);
     }
     if (threeCopies) {
       return Simulation.runWithThreeCopies(seed, lostDisks, trace);
@@ -197,6 +209,9 @@ final class Simulate implements Callable<Integer> {
             + (kept ? " --kept" : "")
             + (walks ? " --walks" : "")
             + (threeCopies ? " --three-copies --lost-disks=" + lostDisks : "")
+            + (crashes ? " --crashes" : "")
+            + (many ? " --many" : "")
+            + (twins ? " --twins" : "")
             + (consults ? " --consults" : "")
             + (outages ? " --outages" : "")
             + (far ? " --far" : "")

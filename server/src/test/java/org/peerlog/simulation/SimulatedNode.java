@@ -4,6 +4,7 @@ import static org.peerlog.simulation.Scheduler.MILLISECOND;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +59,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   IntPredicate isOlder = _ -> false;
 
   int olderWireVersion = Visit.FIRST_WIRE_VERSION - 1;
+
+  /** Those that it has ever taken to be so. */
+  final Set<Integer> seemedOlder = new HashSet<>();
 
   /** Null if it keeps no tables. */
   @Nullable KeptDisk kept;
@@ -395,7 +399,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   @Override
   public int wireVersion(int node) {
-    return isOlder.test(node) ? olderWireVersion : Links.super.wireVersion(node);
+    if (isOlder.test(node)) {
+      seemedOlder.add(node);
+      return olderWireVersion;
+    }
+    return Links.super.wireVersion(node);
   }
 
   @Override

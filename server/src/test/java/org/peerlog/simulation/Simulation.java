@@ -49,6 +49,8 @@ final class Simulation {
   /** For so long, the word that a walk is over waits for the next visit to a node. */
   private static final long TIME_FOR_ENDS_TO_LEAVE = 10 * SECOND;
 
+  private static final long TIME_FOR_TURNS = 10 * MILLISECOND;
+
   private final Dice dice;
   private final Scheduler scheduler;
   private final Consortium consortium;
@@ -68,6 +70,9 @@ final class Simulation {
 
   private int proofsToAsk;
   private boolean hasOutages;
+  private boolean hasUsualDeadlines;
+  private boolean isHealed;
+  private Coverage met = Coverage.NONE;
   private long linksFromProbes;
 
   private enum Learning {
@@ -198,7 +203,7 @@ final class Simulation {
             Learning.NONE,
             Placement.TWINS,
             tracing);
-    run.network.latency += SECOND / 25;
+    run.network.latency += SECOND / 10;
     var loads = new Dice(seed + (1L << 41));
     for (SimulatedNode node : run.network.nodes) {
       int percent = loads.pick(0, 100);
@@ -240,6 +245,43 @@ final class Simulation {
 
   /** Most peers have a second replica, and writes skip either. Odd seeds ask pulled walks. */
   static Coverage runWithThreeCopies(long seed, LostDisks lostDisks, boolean tracing) {
+    return withThreeCopies(seed, lostDisks, tracing).run();
+  }
+
+  /**
+   * As with three copies. But just after a query has first read a peer, that is written, and the
+   * primary crashes unheard: alone, or with the replicas that have the write.
+   */
+  static Coverage runWithCrashesAfterWrites(long seed, LostDisks lostDisks, boolean tracing) {
+    Simulation run = withThreeCopies(seed, lostDisks, tracing);
+    for (Peer peer : run.peers().stream().filter(Peer::hasThreeCopies).limit(3).toList()) {
+      History history = run.consortium.history(peer);
+      history.onFirstReceipt =
+          () -> {
+            history.onFirstReceipt = () -> {};
+            run.scheduler.after(0, () -> run.writeAndCrash(peer));
+          };
+    }
+    return run.run().plus(run.met);
+  }
+
+  private void writeAndCrash(Peer peer) {
+    if (isHealed) {
+      return;
+    }
+    consortium.writeFacts(peer);
+    ThreeCopies three = requireNonNull(consortium.history(peer).three);
+    List<SimulatedNode> holders =
+        IntStream.range(0, dice.pick(1, 3))
+            .filter(three::hasLatest)
+            .mapToObj(index -> network.nodes.get(peer.nodes().get(index)))
+            .toList();
+    if (nemesis.crashUnheard(dice.shuffled(holders))) {
+      met = met.plus(Coverage.of("crashes of %d of a write's copies".formatted(holders.size()), 1));
+    }
+  }
+
+  private static Simulation withThreeCopies(long seed, LostDisks lostDisks, boolean tracing) {
     Function<Dice, Workload> workloads = seed % 2 == 0 ? Workload::draw : Workload::drawForWalks;
     var run =
         new Simulation(
@@ -257,7 +299,41 @@ final class Simulation {
         }
       }
     }
-    return run.run();
+    return run;
+  }
+
+  /**
+   * Walks among many nodes, which learn heights, hold calls back, and let the ends of queries with
+   * the usual deadline lapse. Heights are false in half of the seeds, and a third keep tables.
+   */
+  static Coverage runAmongManyNodes(
+      long seed, boolean hasLiar, boolean hasOutages, boolean tracing) {
+    Simulation run = toLearnPaths(seed, Workload::drawForManyNodes, tracing);
+    run.network.heightLies = seed % 2 == 0 ? new HeightLies(run.dice.split()) : null;
+    for (SimulatedNode node : run.network.nodes) {
+      node.kept = seed % 3 == 0 ? new KeptDisk(run.scheduler, run.dice.split()) : null;
+    }
+    run.hasUsualDeadlines = true;
+    run.learnHeights();
+    run.hasOutages = hasOutages;
+    Liar liar = hasLiar ? run.addLiar(seed, Liar.Lie.IN_WALKS) : null;
+    Coverage coverage = run.run().plus(run.met);
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /** A lesson waits for its origin's next visit, so the same origins ask again. */
+  private void learnHeights() {
+    learnPaths();
+    audits.stream()
+        .filter(audit -> audit.verdict != null)
+        .sorted(Comparator.comparingInt(audit -> -requireNonNull(audit.verdict).stats().peers()))
+        .limit(3)
+        .forEach(regulars::add);
+    for (Audit regular : regulars) {
+      var _ = askAgain(regular, Judge.TIME_ENOUGH);
+      awaitVerdicts();
+    }
+    audits.clear();
   }
 
   /** Every query is a pulled walk. */
@@ -457,6 +533,7 @@ final class Simulation {
     scheduler.runUntil(scheduler.now() + window, () -> false);
     awaitVerdicts();
     pathFaults.end();
+    isHealed = true;
     nemesis.healAll();
     checkThatAllIsFreed();
     Coverage amidFaults =
@@ -670,6 +747,9 @@ final class Simulation {
     if (hasOutages) {
       return dice.chance(0.5) ? dice.magnitude(MILLISECOND, 3 * SECOND) : dice.below(15 * SECOND);
     }
+    if (hasUsualDeadlines && dice.chance(0.7)) {
+      return Judge.USUAL_TIME;
+    }
     return dice.chance(0.1) ? dice.magnitude(MILLISECOND, 3 * SECOND) : Judge.TIME_ENOUGH;
   }
 
@@ -752,10 +832,16 @@ final class Simulation {
     // A Finish may have waited for a packet to share, and then have taken a slow link.
     scheduler.runUntil(
         network.latestArrival, () -> network.nodes.stream().allMatch(SimulatedNode::isEmpty));
+    awaitEndsOfReopenedSites();
     requireOfAll(SimulatedNode::hasNoTables);
     if (wiretap.visits() > 0) {
       scheduler.runUntil(scheduler.now() + TIME_FOR_ENDS_TO_LEAVE, () -> false);
       scheduler.runUntil(network.latestArrival + SECOND, () -> false);
+    }
+    awaitEndsOfReopenedSites();
+    if (hasUsualDeadlines && !network.nodes.stream().allMatch(SimulatedNode::isEmpty)) {
+      met = met.plus(Coverage.of("times that ends were left to lapse", 1));
+      scheduler.runUntil(scheduler.now() + Judge.USUAL_TIME, () -> false);
     }
     requireOfAll(SimulatedNode::isEmpty);
     scheduler.runUntil(scheduler.now() + SECOND, () -> false);
@@ -766,6 +852,17 @@ final class Simulation {
       if (node.isEmpty() && node.hasTimers() && !node.startsProbes()) {
         throw new AssertionError("n" + node.id + " holds nothing, and yet wants to wake");
       }
+    }
+  }
+
+  /**
+   * A late duplicate opens a site again, until its report has brought it another Finish. That is
+   * awaited only while frames are on their way, so a site that nobody is going to end is noticed.
+   */
+  private void awaitEndsOfReopenedSites() {
+    while (scheduler.now() <= network.latestArrival
+        && !network.nodes.stream().allMatch(SimulatedNode::hasNoTables)) {
+      scheduler.runUntil(network.latestArrival + TIME_FOR_TURNS, () -> false);
     }
   }
 

@@ -1,6 +1,7 @@
 package org.peerlog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.LongStream;
@@ -108,6 +109,23 @@ class SimulationTest {
             .reduce(Coverage.NONE, Coverage::plus);
 
     assertThat(coverage.counts().get("polls of a full node's twin")).isGreaterThan(10);
+  }
+
+  /** A fifth of the seeds have a liar, and a fifth take whole peers away. */
+  @Test
+  @Tag("long")
+  void everyPromiseHoldsAmongManyNodesWhateverTheirHeights() {
+    Coverage coverage =
+        LongStream.range(0, 60)
+            .parallel()
+            .mapToObj(
+                seed -> Simulation.runAmongManyNodes(seed, seed % 5 == 1, seed % 5 == 2, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("heights: lessons")).isGreaterThan(300);
+    assertThat(coverage.counts().get("heights: given in replies")).isGreaterThan(1000);
+    assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(15);
+    assertThat(coverage.counts()).containsKey("times that ends were left to lapse");
   }
 
   @Test
@@ -274,6 +292,29 @@ class SimulationTest {
   @Test
   void aSavedVersionOutlivesTheCrashOfBothCopiesThatHadIt() {
     var _ = Simulation.runWithThreeCopies(5_103_507, LostDisks.ALL_BUT_THE_LAST, false);
+    Coverage coverage =
+        LongStream.range(0, 60)
+            .parallel()
+            .mapToObj(
+                seed ->
+                    Simulation.runWithCrashesAfterWrites(seed, LostDisks.ALL_BUT_THE_LAST, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("crashes of 1 of a write's copies")).isGreaterThan(15);
+    assertThat(coverage.counts().get("crashes of 2 of a write's copies")).isGreaterThan(15);
+  }
+
+  /** So those seeds do rest on what is saved, whatever they have come to mean. */
+  @Test
+  void theJudgeSeesALaterVersionIfThoseCrashesTakeEveryDisk() {
+    assertThatThrownBy(
+            () ->
+                LongStream.range(0, 60)
+                    .forEach(
+                        seed -> {
+                          var _ = Simulation.runWithCrashesAfterWrites(seed, LostDisks.ALL, false);
+                        }))
+        .hasMessageContaining("a version is later");
   }
 
   @Test

@@ -54,6 +54,11 @@ final class Suspicion {
     to.longSilenceBegins();
   }
 
+  /** Whether the node is told by now to take the other for down. */
+  boolean isLasting() {
+    return hasLasted;
+  }
+
   void forget() {
     if (hasLasted) {
       to.longSilenceEnds();

@@ -68,7 +68,7 @@ final class ThreeCopies {
     }
   }
 
-  private boolean hasLatest(int index) {
+  boolean hasLatest(int index) {
     return copies.isServing(index) && copies.shown(index) == copies.shown(0);
   }
 

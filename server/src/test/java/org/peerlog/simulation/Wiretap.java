@@ -18,6 +18,7 @@ import org.peerlog.datalog.engine.wire.BatchReader;
 import org.peerlog.datalog.engine.wire.CallHeader;
 import org.peerlog.datalog.engine.wire.CallHeaders;
 import org.peerlog.datalog.engine.wire.Codec;
+import org.peerlog.datalog.engine.wire.Heights;
 import org.peerlog.datalog.engine.wire.Inquiry;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.engine.wire.SubgoalId;
@@ -55,6 +56,10 @@ final class Wiretap {
       this.from = from;
       this.to = to;
       this.message = message;
+    }
+
+    void arrivesAt(long arrival) {
+      stalls.add(message.query(), scheduler.now(), arrival);
     }
 
     void arrived() {
@@ -123,6 +128,7 @@ final class Wiretap {
   }
 
   final Calls calls = new Calls();
+  final Stalls stalls = new Stalls();
 
   @Nullable PathListener pathListener;
 
@@ -145,6 +151,8 @@ final class Wiretap {
   private long longVisits;
   private long twinPolls;
   private long asks;
+  private long lessons;
+  private long heights;
   private long tableCalls;
   private long unopened;
   private long fingerprint;
@@ -195,12 +203,18 @@ final class Wiretap {
     twinPolls += message instanceof Message.Poll poll && poll.attempt() < 0 ? 1 : 0;
     if (message instanceof Visit visit) {
       visits++;
+      lessons += visit.lessons() instanceof int[] taught ? taught.length : 0;
       asks += visit.consults().asks().size();
       longVisits += visit.isLong() ? 1 : 0;
       offers.queries.add(visit.query());
       if (!visit.checks().isEmpty()) {
         List<SubgoalId> links = visit.checks().stream().map(Visit.Check::link).toList();
         requireNonNull(pathListener).checked(visit.query(), to, links);
+      }
+    }
+    if (message instanceof VisitReply reply) {
+      for (byte code : reply.heights()) {
+        heights += code == Heights.UNKNOWN ? 0 : 1;
       }
     }
     if (message instanceof VisitReply reply && !reply.paths().replies().isEmpty()) {
@@ -265,6 +279,14 @@ final class Wiretap {
 
   long asks() {
     return asks;
+  }
+
+  long lessons() {
+    return lessons;
+  }
+
+  long heights() {
+    return heights;
   }
 
   long longVisits() {

@@ -38,11 +38,13 @@
  *   <li>When a query is called complete, no subquery, answer, release or report of that attempt is
  *       on its way, lies at the origin, or was lost.
  *   <li>Every entry of {@code missing} has a cause. So, given time, a query completes if it meets
- *       no flaw and one copy of each peer is in reach.
+ *       no flaw and one copy of each peer is in reach. That time is 30 s, not counting any in which
+ *       the network has held one of its frames for over a second.
  *   <li>At a deadline, with no liar and enough memory: a peer that never answered is named if the
  *       last attempt called it from the origin or one hop away. A peer that was never called is not
  *       named as late, nor is one that was down all along, and one that has been back for 4 s is
- *       not {@code unreachable}. {@code Calls} reads the calls from the batches themselves.
+ *       not {@code unreachable}, unless the origin is being given a false alarm about it. {@code
+ *       Calls} reads the calls from the batches themselves.
  *   <li>With {@code --proofs}: a row has a proof exactly if it is true. Each claim in it is true
  *       and is one that the asker may read, and none that is not public has passed through a third
  *       peer.
@@ -86,6 +88,10 @@
  * asked and say.
  *
  * <p>With {@code --three-copies}, most peers have a second replica, and a write often skips one.
+ * With {@code --crashes} too, the copies that have a write crash just after it.
+ *
+ * <p>With {@code --many}, walks among more than 16 nodes learn heights, which are often false, hold
+ * calls back, and let their ends lapse. Those must be freed by the query's deadline.
  *
  * <p>Storage, replication, the transport and worker threads are simple models here, or absent. The
  * liar is truthful about its own peers, and its frames are well formed. Nothing checks that {@code

@@ -18,6 +18,7 @@ public final class ReaderTrio {
   private final long[] shown = new long[3];
   private final boolean[] isInStep = new boolean[3];
   private final boolean[] isServing = new boolean[3];
+  private final boolean[] isEmpty = new boolean[3];
   private long shiftMillis = -DAY_MILLIS;
 
   /** All have been in step at this version for a day. */
@@ -56,6 +57,7 @@ public final class ReaderTrio {
 
   private void show(int index, long version) {
     shown[index] = version;
+    isEmpty[index] = false;
     ages[index].serve(version, /* keepsEarlier= */ true);
   }
 
@@ -88,7 +90,10 @@ public final class ReaderTrio {
     isInStep[replica] = false;
   }
 
-  /** That copy forgets its readers. A primary meets both replicas at once. */
+  /**
+   * That copy forgets its readers. A primary meets both replicas at once, and opens its epoch with
+   * the one that has the longer log, since the other has yet to be sent it.
+   */
   public void restart(int index, boolean losesDisk) {
     Readers saved = copies[index];
     copies[index] = new Readers(clockMillis);
@@ -97,12 +102,18 @@ public final class ReaderTrio {
       copies[index].losses().recall(saved.losses().takeUnsaved());
     }
     ages[index] = new VersionAges(clockMillis);
+    isEmpty[index] |= losesDisk;
     isServing[index] = false;
     isInStep[index] = false;
     if (index == 0) {
-      join(1);
-      join(2);
+      int first = logged(2) > logged(1) ? 2 : 1;
+      join(first);
+      join(3 - first);
     }
+  }
+
+  private long logged(int replica) {
+    return isEmpty[replica] ? 0 : shown[replica];
   }
 
   public void join(int replica) {

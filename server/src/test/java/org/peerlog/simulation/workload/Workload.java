@@ -37,6 +37,13 @@ public interface Workload {
     return new SupplyChains(dice, names((int) dice.magnitude(3, 60)), flaws, /* onlyWalks= */ true);
   }
 
+  /** As for walks, among so many peers that most seeds have more than a few nodes. */
+  static Workload drawForManyNodes(Dice dice) {
+    var flaws = new Flaws(dice.chance(0.1), dice.chance(0.1), /* paradoxes= */ false);
+    var chains = new SupplyChains(dice, names(dice.between(17, 70)), flaws, /* onlyWalks= */ true);
+    return dice.chance(0.7) ? chains.forKeptTables() : chains;
+  }
+
   /** As for walks, but most subgoals have whole records, and some of those depend on the day. */
   static Workload drawForKeptTables(Dice dice) {
     return ((SupplyChains) drawForWalks(dice)).forKeptTables();
