@@ -35,6 +35,7 @@ import org.peerlog.datalog.engine.api.Snapshots;
 import org.peerlog.datalog.engine.api.Verdict;
 import org.peerlog.datalog.engine.api.Wait;
 import org.peerlog.datalog.engine.evaluation.ExpansionCache;
+import org.peerlog.datalog.engine.evaluation.RecordTokens;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.path.Hints;
 import org.peerlog.datalog.engine.path.PathForgeries;
@@ -108,6 +109,7 @@ final class Peers {
   private Map<Integer, CompletableFuture<Boolean>> confirmations = Map.of();
   private boolean othersServe = true;
   private boolean hasSeals;
+  private int tokenBytes;
   private boolean keepsOriginsRules;
   private final Map<Long, Program> originsEarlierPrograms = new HashMap<>();
   private final Map<Integer, Hints> hints = new HashMap<>();
@@ -289,7 +291,8 @@ final class Peers {
             limits,
             memories.get(node),
             new ExpansionCache(1 << 16, node),
-            hints.computeIfAbsent(node, _ -> Hints.none()));
+            hints.computeIfAbsent(node, _ -> Hints.none()),
+            new RecordTokens(tokenBytes, Set.of()));
     return new Engine(context, new Machine(node));
   }
 
@@ -317,6 +320,15 @@ final class Peers {
       var fresh = PathForgeries.hints(settings, node, () -> nowMillis);
       hints(node).links().forEach(fresh::keep);
       hints.put(node, fresh);
+      engines.set(node, newEngine(node));
+    }
+    return this;
+  }
+
+  /** Every node starts again, and remembers the tokens of the records that it gives. */
+  Peers withTokenTables() {
+    tokenBytes = 1 << 20;
+    for (int node = 0; node < engines.size(); node++) {
       engines.set(node, newEngine(node));
     }
     return this;

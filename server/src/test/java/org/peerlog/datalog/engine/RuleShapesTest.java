@@ -70,6 +70,7 @@ class RuleShapesTest {
                 rulesOf('b', lines, ALL),
                 rulesOf('c', lines, ALL),
                 rulesOf('d', lines, exportsOfD))
+            .withTokenTables()
             .keeping(newStore());
     if (random.nextBoolean()) {
       peers.onSharedNodes();
@@ -204,7 +205,7 @@ class RuleShapesTest {
   @Test
   void anOlderOriginIsNeitherSentNorConfirmedARecordThatItCannotRead() {
     Peers peers = watched(OPEN + "both(top, wing, b). lists(wing, rib, c).", OPEN);
-    peers.keeping(newStore()).asAuditor(AUDIT);
+    peers.withTokenTables().keeping(newStore()).asAuditor(AUDIT);
     assertThat(peers.asAuditor(AUDIT).verdict().stats().confirmed()).isEqualTo(2);
     assertThat(callsInReplies()).anyMatch(call -> call.peer() >= RecordEntry.UNCALLED);
     sent.clear();

@@ -124,7 +124,11 @@ class SealedConsultsTest {
   @Test
   void aRecordThatRestsOnACertifierIsNeverConfirmed() {
     var settings = new KeptStore.Settings(1 << 20, 1 << 20, 1, Map.of());
-    Peers peers = usual().onSharedNodes().keeping(new KeptStore(settings, new MemoryFiles()));
+    Peers peers =
+        usual()
+            .withTokenTables()
+            .onSharedNodes()
+            .keeping(new KeptStore(settings, new MemoryFiles()));
     assertThat(peers.asAuditor(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     peers.changeStory('d', ".export approved. approved(3, 2040).");
 
