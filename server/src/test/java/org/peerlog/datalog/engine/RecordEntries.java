@@ -92,6 +92,7 @@ public final class RecordEntries {
         records,
         paths,
         like.confirmations(),
-        consults);
+        consults,
+        VisitReply.NO_HEIGHTS);
   }
 }
