@@ -285,7 +285,7 @@ final class Peers {
             node,
             () -> directoryAt(node),
             new Copy(node),
-            Planner::new,
+            tokenBytes == 0 ? Planner::new : Planner::of,
             disclosed::add,
             SweepGuard.within(Guesses.UNLIMITED),
             limits,
@@ -325,7 +325,7 @@ final class Peers {
     return this;
   }
 
-  /** Every node starts again, and remembers the tokens of the records that it gives. */
+  /** Every node starts again, and remembers its plans, and the tokens of its records. */
   Peers withTokenTables() {
     tokenBytes = 1 << 20;
     for (int node = 0; node < engines.size(); node++) {
