@@ -7,7 +7,7 @@ figure belongs to the commit that it names, and losing designs can be run from t
 |---|---|
 | answering a query | [evaluating recursion](evaluation.md), [the first night](first-night.md), [audits beside it](audits-beside-the-night.md), [a night in memory](a-night-in-memory.md), [tables that outgrow the heap](paged-tables.md), which replaced [portfolios in ranges](sliced-portfolios.md), [negation](negation.md), [what a failure holds up](failures-travel-as-answers.md), [termination](termination.md), [the coordinator and its timers](coordinator.md), [proofs](proofs.md), [admission](admission.md), [booking](booking.md), [when a client asks again](asking-again.md), [overload, and the designs that lost](overload.md), [short deadlines in a surge](surges.md), [slow start](slow-start.md), [a node's first seconds](first-seconds.md), [sharing an origin](sharing-an-origin.md), [relieving the busiest nodes](balancing-copies.md), [twins](twins.md) and [leaving a full one](leaving-a-full-twin.md), [where an audit's time goes](audit-speed.md), [what a row costs](evaluator-cost.md), [the engine's second core](engine-core.md), [a part at the origin](origin-rows.md), [dossiers](dossiers.md), [large answers](large-answers.md), [the JVM](jvm.md) and [its warm-up](warm-up.md), [why a row is slower on real nodes](slower-on-real-nodes.md), [earlier runs on one machine](one-machine-runs.md), [reading rules](language.md), [modes](modes.md), [the standard rules](standard-rules.md), [upgrading them](upgrading-standard-rules.md), [judging by the present ones](earlier-rules-judge-as-the-present.md), [one judge for every form](one-judge-for-every-form.md), [where-used from above](where-used-from-above.md), [a retry's first version](first-versions.md), [audits that rest on evidence](evidence.md), [a finding's reasons as data](reasons.md), [values](values.md), [a restart of every node](restart.md) |
 | keeping facts | [the layout on disk](storage-layout.md), [the read path and the change feed](read-path.md), which replaced [the fact and scan caches](fact-cache.md) and [packs](packs.md), [replication](replication.md), [two histories](two-histories.md), [the roll call, by which no move loses a write](roll-call.md), [two bad disks](two-bad-disks.md), [witnesses](witnesses.md), [a primary's own codes](primarys-own-codes.md), [retiring a primary](retiring-a-primary.md), [a reserve on every disk](disk-reserve.md) and [one budget for it](disk-budget.md), [mapping no file](no-mappings.md), [exact totals](exact-totals.md), [storing units](stored-units.md), [skipped versions](skipped-versions.md), [a restored authority](stale-authority.md), [a second replica](second-replica.md), [resuming a rebuild](resuming-a-rebuild.md), [small writes](small-writes.md), [a write costs what it changes](write-costs.md), [loads as one version](loads.md), [large feeds](large-feeds.md), [bad disks](bad-disks.md), [defaults of columns](defaults-and-imports.md), [reading and checking CSV files](csv-loading.md), [accounting for every line](accounting-for-lines.md), [one gate for every write](one-gate.md), [importing](importing.md), [the sources of rows](sources-of-rows.md) |
-| between nodes | [transport](transport.md), [the cost of a frame](frame-cost.md), [what an audit costs a hundred nodes](node-cost.md), [the thread that evaluates](worker-threads.md), [pulled walks](pulled-walks.md) and [their records](walk-records.md), [one walk for day and night](one-walk.md), [one table at the origin](one-table.md), [visits with no state](stateless-visits.md) and [their origin](visits-at-the-origin.md), [holding calls back](holding-calls.md), [kept tables at the origin](kept-tables-at-the-origin.md), [confirming kept records](kept-tables.md), [later nights and the monitor's](later-nights.md), [a site's fixed cost](site-cost.md) and [its misses](site-misses.md), [fewer frames and bytes](frames-and-bytes.md), [sorting at the origin](sorting-office.md), [the relay at 40 ms](relay-rounds.md), [verified paths](verified-paths.md) and [their tickets](path-tickets.md), [probes for loops](probes.md) and [how they yield](probes-yield.md), [200 audits a second at 40 ms](wide-area.md), [lost packets](packet-loss.md), [failure detection](failure-detection.md), [failover](failover.md), [a member that breaks the protocol](lying-member.md) |
+| between nodes | [transport](transport.md), [the cost of a frame](frame-cost.md), [what an audit costs a hundred nodes](node-cost.md), [the thread that evaluates](worker-threads.md), [pulled walks](pulled-walks.md) and [their records](walk-records.md), [one walk for day and night](one-walk.md), [one table at the origin](one-table.md), [visits with no state](stateless-visits.md) and [their origin](visits-at-the-origin.md), [records for members' own rules](records-for-other-shapes.md) and [for certifiers](certifiers-on-the-walk.md), [holding calls back](holding-calls.md), [kept tables at the origin](kept-tables-at-the-origin.md), [confirming kept records](kept-tables.md), [later nights and the monitor's](later-nights.md), [a site's fixed cost](site-cost.md) and [its misses](site-misses.md), [fewer frames and bytes](frames-and-bytes.md), [sorting at the origin](sorting-office.md), [the relay at 40 ms](relay-rounds.md), [verified paths](verified-paths.md) and [their tickets](path-tickets.md), [probes for loops](probes.md) and [how they yield](probes-yield.md), [200 audits a second at 40 ms](wide-area.md), [lost packets](packet-loss.md), [failure detection](failure-detection.md), [failover](failover.md), [a member that breaks the protocol](lying-member.md) |
 | the edge | [HTTP and CSV](http-edge.md), [budgets](budgets.md), [limits on sizes](size-limits.md), [fairness](fairness.md), [tokens and the disclosure log](access.md), [safe defaults](safe-defaults.md), [ending a right](ending-rights.md), [what leaves a peer](what-leaves-a-peer.md), [guessed part numbers](sweeps.md), [old versions and forgetting](forgetting.md), [an owner's key](owners-key.md), [the authority's key and revocation](authority.md), [the client and command line](client-and-command-line.md), [the console](console.md), [signed records](signed-records.md), [the monitor, the portfolio page and Python](monitor.md), [what looks like a pass](only-a-pass-is-green.md), [one token beside another's attack](isolation.md) |
 | files and documents | [rows that nothing reads](unread-rows.md), [files that lose their end](lost-tails.md), [a contract for columns](a-contract-for-columns.md), [row counts](row-counts.md), [short years](short-years.md), [one reader of CSV, or two](one-csv-reader.md), [older and shorter documents](document-editions.md), ["no dependencies"](no-dependencies.md), [HTTP's own rules](http-semantics.md) |
 | what an audit accepts | [revocations](revocations-always-bite.md), [what a recall reads](what-a-recall-reads.md), [the scope of a waiver](scoped-waivers.md), [confirmed proofs](confirmed-proofs.md), [looking ahead under a member's own rules](expiring-own-certificates.md), [recalls and screening](recalls.md) |
