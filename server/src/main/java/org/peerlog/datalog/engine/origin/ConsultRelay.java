@@ -19,7 +19,7 @@ import org.peerlog.datalog.memory.MemoryAccount;
 /**
  * Carries one attempt's {@link SealedConsults} from their callers' replies to their callees' nodes,
  * and the answers back with the calls of the subgoals that need them. The asks wait until they are
- * most of what is left to do, so that a certifier and each of its clients are visited about once
+ * much of what is left to do, so that a certifier and each of its clients are visited about once
  * for all of them. See journal/certifiers-on-the-walk.md.
  *
  * <p>Invariant: a subgoal that it has taken is called again or given to the tables, unless the
@@ -31,6 +31,9 @@ final class ConsultRelay {
 
   /** A hold takes at most one part in so many of the time that is left. */
   private static final int HOLDS_LEFT = 8;
+
+  /** The asks leave once the walk has no more calls in hand for each subgoal that waits. */
+  private static final long CALLS_PER_WAITING = 3;
 
   private static final int FULL_VISIT_BYTES = 64 << 10;
   private static final int MOST_ANSWER_BYTES = 1 << 20;
@@ -75,8 +78,8 @@ final class ConsultRelay {
     /** How many calls of the walk are due or out. */
     long callsInHand();
 
-    /** A visit is to leave now, with no calls. */
-    void visitWithAsks(int node, int peer, CriticalPath path);
+    /** See {@link VisitQueues#visitPeer}. */
+    void visitWithAsks(int node, int peer, CriticalPath path, boolean isFull);
 
     /** That subgoal's second call is to be made again. */
     void offerAgain(int number);
@@ -106,6 +109,13 @@ final class ConsultRelay {
     CriticalPath path = CriticalPath.START;
     long waitingBytes;
     int visitsOut;
+
+    /** Whether a visit is to leave for it with the next round. */
+    boolean isInRound;
+
+    boolean isFull() {
+      return waitingBytes >= FULL_VISIT_BYTES;
+    }
   }
 
   ConsultRelay(Host host, MemoryAccount memory) {
@@ -176,7 +186,8 @@ final class ConsultRelay {
     List<Lane> leaving = lanes.values().stream().filter(lane -> dueAt(lane) <= now).toList();
     for (Lane lane : leaving) {
       Ask first = lane.waiting.element();
-      host.visitWithAsks(first.node, first.callee, lane.path);
+      lane.isInRound = true;
+      host.visitWithAsks(first.node, first.callee, lane.path, lane.isFull());
     }
   }
 
@@ -236,10 +247,12 @@ final class ConsultRelay {
   }
 
   private long dueAt(Lane lane) {
-    if (lane.waiting.isEmpty() || lane.visitsOut >= MOST_OUT) {
+    if (lane.waiting.isEmpty()
+        || lane.visitsOut >= MOST_OUT
+        || (lane.isInRound && !lane.isFull())) {
       return Long.MAX_VALUE;
     }
-    return lane.waitingBytes >= FULL_VISIT_BYTES || waitingSubgoals >= host.callsInHand()
+    return lane.isFull() || CALLS_PER_WAITING * waitingSubgoals >= host.callsInHand()
         ? Long.MIN_VALUE
         : leaveAt;
   }
@@ -258,6 +271,7 @@ final class ConsultRelay {
     }
     leaveAt = waitingSubgoals == 0 ? Long.MAX_VALUE : leaveAt;
     lane.visitsOut++;
+    lane.isInRound = false;
     out.put(id, leaving);
     return leaving.stream().map(ask -> new Sealed(ask.callerNode, ask.sealed)).toList();
   }
