@@ -167,6 +167,13 @@ class LoadTest {
   }
 
   @Test
+  @KnownBug(id = "B3721", cause = "On some graphs, up to three audits end late.")
+  void norDoesAnyEndWithDeadlineOnAnotherGraph() {
+    Outcome burst = new LoadRuns(400, 50, NEAR, 1, 52_010).together(on -> on.burst(2000, 0.2));
+    assertThat(burst.count(Fate.LATE)).isZero();
+  }
+
+  @Test
   @KnownBug(
       id = "B118",
       cause = "The hub can't answer 400 origins in time, and those with a lone query go on.")

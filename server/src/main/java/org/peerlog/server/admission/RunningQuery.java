@@ -119,10 +119,12 @@ final class RunningQuery implements Queries.Admitted, AnswerListener, LoadListen
 
   /**
    * Whether one node has spent a third of the time on it, and other queries have hardly delayed it.
+   * Time alone makes any delay look small, so one that could make it late is never so.
    */
   boolean isWorkedOn(long now) {
     return !hasMetAFullNode
         && 5 * load.queuedMillis() < now - startedAt
+        && 10 * load.queuedMillis() < deadline - askedAt
         && 3 * load.workedMillis() * admissions.workers() > now - startedAt;
   }
 
