@@ -245,7 +245,8 @@ class Model:
         uses = self.about(member, "bom", part, column=1)
         names = {row[2] for row in uses} | {row[3] for row in self.about(member, "lot_input", part, column=2)}
         is_raw = self.is_raw((part, member)) and not any(self.about(member, "outside", each) for each in names)
-        if lot.lot == "*" or not (is_raw or any(self.about(member, table, part) for table in ("product", "shipment"))):
+        is_sold = any(self.about(member, table, part) for table in ("product", "shipment"))
+        if lot.lot == "*" or not (is_raw or is_sold or any(part in each.offered for each in past.changes)):
             return set()
         since = past.born.get((part, lot.lot), 0) if uses or self.about(member, "bom", part) else 0
         return {seller for each in past.changes[since:] for number, seller in each.bought if number == part}
