@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.kept.KeptStore;
 import org.peerlog.datalog.engine.kept.MemoryFiles;
 import org.peerlog.datalog.engine.wire.Message;
@@ -59,12 +60,13 @@ class SealedConsultsTest {
 
   private Peers watched(String b, String c, String d) {
     Peers peers = new Peers(ORIGIN, b, c, d, SOURCE + "status(5, ok).").withSeals();
-    peers.tamper(
-        message -> {
-          sent.add(edit.apply(message));
-          return sent.getLast();
-        });
+    peers.tamper(this::noted);
     return peers;
+  }
+
+  private Message noted(Message message) {
+    sent.add(edit.apply(message));
+    return sent.getLast();
   }
 
   private Peers usual() {
@@ -190,12 +192,53 @@ class SealedConsultsTest {
     assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(ROWS.subList(0, 4));
   }
 
+  /** Otherwise the first answer's visit would be a round, for whose end the second would wait. */
+  @Test
+  void answersThatComeAMomentApartGoBackInOneRound() {
+    String certifier = SOURCE + ".export approved. status(5, ok)." + APPROVALS;
+    Peers peers =
+        new Peers(ORIGIN, CLIENT, CLIENT.replace("@d", "@e"), certifier, certifier).withSeals();
+    peers.installAtOrigin(SOURCE + "status(0, new). component(0, 1, b). component(0, 2, c).");
+    peers.hold((_, to) -> to >= D_NODE);
+    Peers.Answer answer = peers.start(AUDIT, false, false);
+    peers.pass(20);
+    peers.hold((_, to) -> to == B_NODE || to == C_NODE);
+
+    peers.release(D_NODE);
+    peers.pass(4);
+    peers.release(E_NODE);
+    peers.pass(4);
+
+    assertThat(List.of(peers.heldFor(B_NODE), peers.heldFor(C_NODE))).containsOnly(1L);
+    peers.release();
+    assertThat(peers.finish(answer).rows()).containsExactlyInAnyOrder("1 b 2030", "2 c 2029");
+  }
+
   @Test
   void nothingSealedGoesToOrFromAnOlderNode() {
     Peers peers = usual().speaking(SealedConsults.FIRST_WIRE_VERSION - 1);
 
     assertThat(peers.asAuditor(AUDIT).rows()).containsExactlyInAnyOrderElementsOf(ROWS);
     assertThat(visits()).allMatch(visit -> visit.consults().equals(SealedConsults.InVisit.NONE));
+    assertThat(sent)
+        .noneMatch(each -> each instanceof VisitReply it && !it.consults().asks().isEmpty());
+  }
+
+  @Test
+  void nothingGoesByWayOfTheOriginWhereAnOperatorForbidsIt() {
+    Peers peers =
+        new Peers(
+                EngineLimits.usual(65_536),
+                ORIGIN,
+                CLIENT,
+                CLIENT,
+                ".export approved." + APPROVALS,
+                CLIENT)
+            .withSeals();
+    peers.tamper(this::noted);
+
+    assertThat(peers.asAuditor(AUDIT).rows())
+        .containsExactlyInAnyOrder("1 b 2030", "2 c 2029", "5 e none");
     assertThat(sent)
         .noneMatch(each -> each instanceof VisitReply it && !it.consults().asks().isEmpty());
   }
@@ -332,7 +375,8 @@ class SealedConsultsTest {
                 it.keeps(),
                 it.held(),
                 it.ended(),
-                change.apply(it, it.consults()))
+                change.apply(it, it.consults()),
+                /* lessons= */ null)
             : message;
   }
 }

@@ -27,6 +27,7 @@ import org.peerlog.datalog.value.Row;
  */
 public final class Hints {
   private static final long PERIOD_MILLIS = 5 * 60 * 1000;
+  private static final long SERVING_MILLIS = 2000;
   private static final int LINK_OVERHEAD_BYTES = 160;
 
   /** What is counted for the metrics. */
@@ -46,7 +47,11 @@ public final class Hints {
     }
   }
 
+  /** Heights may take one part in so many of the memory for paths, beside that. */
+  private static final int HEIGHTS_SHARE = 16;
+
   private final PathSettings settings;
+  private final LineHeights heights;
   private final Map<Event, LongAdder> counts = new EnumMap<>(Event.class);
 
   /** Encoded links, which take half the memory of objects, by their subgoals' fingerprints. */
@@ -70,6 +75,7 @@ public final class Hints {
   private volatile long[] filter = new long[1];
 
   private final LongAdder longVisits = new LongAdder();
+  private volatile long servedAt = Long.MIN_VALUE / 2;
 
   private int filtered;
   private long bytes;
@@ -83,6 +89,7 @@ public final class Hints {
   public Hints(PathSettings settings, byte[] secret, LongSupplier wallMillis) {
     this.wallMillis = wallMillis;
     this.settings = settings;
+    heights = new LineHeights(settings.memoryBytes() / HEIGHTS_SHARE);
     this.secret = Tickets.secretForPaths(secret);
     for (Event event : Event.values()) {
       counts.put(event, new LongAdder());
@@ -117,6 +124,11 @@ public final class Hints {
     }
   }
 
+  /** They are not saved. */
+  public LineHeights heights() {
+    return heights;
+  }
+
   public synchronized List<Link> links() {
     return byName.values().stream().map(Hints::decode).toList();
   }
@@ -137,6 +149,19 @@ public final class Hints {
   /** The node has answered a long walk, to which its probes give way. */
   public void noteLongVisit() {
     longVisits.increment();
+  }
+
+  /** The node works on a query, to which its probes and mappings give way. */
+  public void noteQuery() {
+    long now = wallMillis();
+    if (Math.abs(now - servedAt) > SERVING_MILLIS / 16) { // All workers share the field.
+      servedAt = now;
+    }
+  }
+
+  /** Whether it has lately. */
+  public boolean isServing() {
+    return Math.abs(wallMillis() - servedAt) < SERVING_MILLIS;
   }
 
   long takeLongVisits() {

@@ -1,9 +1,10 @@
 package org.peerlog.datalog.engine.path;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Comparator.comparingLong;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.peerlog.datalog.engine.wire.Message;
 import org.peerlog.datalog.value.ByteWriter;
 
@@ -20,8 +21,12 @@ final class MappingOutbox {
   private final Hints hints;
   private final MappingContext context;
   private final long longestWaitMillis;
-  private final SequencedMap<Integer, ByteWriter> drafts = new LinkedHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>();
+  private final NavigableSet<Draft> byHold =
+      new TreeSet<>(comparingLong(Draft::heldUntil).thenComparingInt(Draft::node));
   private long dueAt = Long.MAX_VALUE;
+
+  private record Draft(int node, ByteWriter steps, long begunAt, long heldUntil) {}
 
   MappingOutbox(Hints hints, MappingContext context, long longestWaitMillis) {
     this.hints = hints;
@@ -30,23 +35,57 @@ final class MappingOutbox {
   }
 
   void add(int node, MappingStep step, long now) {
-    ByteWriter draft = drafts.computeIfAbsent(node, _ -> new ByteWriter(256));
-    step.writeTo(draft);
-    dueAt = Math.min(dueAt, now + gapMillis());
-    if (draft.size() > FULL_BYTES) {
+    add(node, step, now, /* holdMillis= */ 0);
+  }
+
+  /**
+   * @param holdMillis while the node serves queries, the step may wait so long for others. In the
+   *     second half of its frame's wait, that may {@linkplain #sendAlong share a query's packet}.
+   */
+  void add(int node, MappingStep step, long now, long holdMillis) {
+    if (drafts.isEmpty()) {
+      dueAt = now + gapMillis();
+    }
+    Draft draft = drafts.get(node);
+    if (draft == null) {
+      draft = hold(new Draft(node, new ByteWriter(256), now, now + holdMillis));
+    } else if (now + holdMillis < draft.heldUntil) {
+      byHold.remove(draft);
+      draft = hold(new Draft(node, draft.steps, draft.begunAt, now + holdMillis));
+    }
+    step.writeTo(draft.steps);
+    if (draft.steps.size() > FULL_BYTES) {
       sendTo(node);
     }
   }
 
   long dueAt() {
-    return drafts.isEmpty() ? Long.MAX_VALUE : dueAt;
+    if (drafts.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return hints.isServing() ? Math.max(dueAt, byHold.first().heldUntil) : dueAt;
   }
 
   void sendIfDue(long now) {
     if (dueAt() <= now) {
-      sendTo(drafts.firstEntry().getKey());
-      dueAt = drafts.isEmpty() ? Long.MAX_VALUE : now + gapMillis();
+      sendTo(hints.isServing() ? byHold.first().node : drafts.firstIntKey());
+      dueAt = now + gapMillis();
     }
+  }
+
+  /** Another frame is leaving for that node, so one more costs no packet and wakes nobody. */
+  void sendAlong(int node) {
+    if (drafts.get(node) instanceof Draft draft
+        && context.nowMillis() >= (draft.begunAt + draft.heldUntil) / 2
+        && context.canSendTo(node)) {
+      sendTo(node);
+    }
+  }
+
+  private Draft hold(Draft draft) {
+    drafts.put(draft.node, draft);
+    byHold.add(draft);
+    return draft;
   }
 
   private long gapMillis() {
@@ -54,9 +93,10 @@ final class MappingOutbox {
   }
 
   private void sendTo(int node) {
-    ByteWriter draft = requireNonNull(drafts.remove(node));
+    Draft draft = drafts.remove(node);
+    byHold.remove(draft);
     if (context.canSendTo(node)) {
-      context.send(node, new Message.Mapping(draft.toArray()));
+      context.send(node, new Message.Mapping(draft.steps.toArray()));
       hints.counter(Hints.Event.FRAMES).increment();
     }
   }

@@ -73,7 +73,10 @@ final class VisitConsults {
     this.agenda = agenda;
     this.seals = seals;
     memory = attempt.evaluation.memory();
-    mayAsk = originsWire >= SealedConsults.FIRST_WIRE_VERSION && attempt.terms.mayRelay();
+    mayAsk =
+        originsWire >= SealedConsults.FIRST_WIRE_VERSION
+            && attempt.terms.mayRelay()
+            && !attempt.evaluation.limits().forbidsRelay();
   }
 
   /** Takes a visit's answers, before any of its calls is run. */
@@ -85,7 +88,7 @@ final class VisitConsults {
       memory.release(bytes);
     }
     for (SealedConsults.Sealed each : answers) {
-      long context = SealedConsults.context(attempt.attempt, /* isAnswer= */ true);
+      long context = attempt.sealContext(/* isAnswer= */ true);
       if (seals.open(each.node(), context, each.bytes()) instanceof byte[] contents) {
         try {
           hear(each.node(), new ByteReader(contents));
@@ -141,7 +144,7 @@ final class VisitConsults {
   List<SealedConsults.Ask> takeAsks() {
     List<SealedConsults.Ask> sealed = new ArrayList<>(asks.size());
     for (Ask ask : asks) {
-      long context = SealedConsults.context(attempt.attempt, /* isAnswer= */ false);
+      long context = attempt.sealContext(/* isAnswer= */ false);
       if (seals.seal(ask.node, context, ask.contents.toArray()) instanceof byte[] bytes) {
         sealed.add(new SealedConsults.Ask(ask.callee, ask.places, bytes));
       }
