@@ -66,7 +66,7 @@ An entry of the log has either rules or facts, so an install can't save its lost
 | Refuse the install | A line in a rule's text could then never go. Not built |
 | Keep a copy of the derived lines at each write of facts | Two installs in a row pass it by. Not built |
 | The rules, then the lines | A crash between them clears the lots. Not built |
-| **The lines, then the rules** | A crash between them keeps a line that is still there, which changes no finding. The rules are stale if a lot was marked between. A client that tried again with `if_version` would take the 409 for success, so that pair is refused |
+| **The lines, then the rules** | A crash between them keeps a line that is still there, which changes no finding. The rules are stale if a lot was marked between. A retry with `if_version` then gets 409, and must read the rules. A first version refused that pair, which broke P303 (B3883) |
 
 A late input takes its age from its assembly's lot, which had no mark unless a change had touched its part. Taking such a lot for the oldest would have made lasting false findings wherever shipments are loaded before inputs. So every lot is marked once its peer has had a change, and the third row below is the price.
 

@@ -324,9 +324,8 @@ class TraceEdgesTest {
                     .add("shipment", "DOOR", "S-1", "Air", FAR));
     assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
     assertThat(peer().installRules(rules + rule + " note(1).", version)).isEqualTo(version + 1);
-    assertThatThrownBy(() -> peer().installRules(rules, version + 1))
-        .hasMessageContaining("if_rules");
-    peer().installRules(rules);
+    assertThatThrownBy(() -> peer().installRules(rules, version)).hasMessageContaining("version");
+    assertThat(peer().installRules(rules, version + 1)).isEqualTo(version + 3);
     peer().write(new Changes().add("shipment", "DOOR", "S-2", "Air", FAR));
     assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
     assertThat(rows(recall("DOOR", "S-2"))).isEmpty();

@@ -31,7 +31,6 @@ import org.peerlog.server.http.exchange.Call;
 import org.peerlog.server.http.exchange.Exchange;
 import org.peerlog.server.http.exchange.FairSemaphore;
 import org.peerlog.server.http.exchange.Json;
-import org.peerlog.server.http.exchange.Refusal;
 import org.peerlog.supply.feed.Identifiers;
 import org.peerlog.supply.gate.LoadOptions;
 import org.peerlog.supply.gate.LoadRequest;
@@ -141,7 +140,7 @@ public final class GatedWrites {
     @Override
     public Write toWrite(Comparison staged, OptionalLong ifVersion, LongConsumer onProgress) {
       return SlipGate.keepsLostLines(staged)
-          ? staged.toWrite(ifVersion, onProgress)
+          ? staged.toWrite(write.ifVersion(), onProgress)
           : write.basedOn(staged.basis());
     }
 
@@ -151,14 +150,14 @@ public final class GatedWrites {
       if (!SlipGate.keepsLostLines(staged)) {
         return null;
       }
-      // After the first of two versions, a client that tried again would take 409 for success.
-      if (write.ifVersion().isPresent()) {
-        throw Refusal.invalid(
-            "these rules take lines from your bills, and keeping those for earlier lots takes a"
-                + " version of its own; give if_rules in place of if_version");
-      }
       Write.Basis judged = staged.basis();
-      return version -> write.basedOn(judged.heldUntil(version));
+      return version ->
+          new Write.Rules(
+              write.source(),
+              write.ifVersion().isPresent() ? OptionalLong.of(version) : OptionalLong.empty(),
+              write.afresh(),
+              write.guard(),
+              judged.heldUntil(version));
     }
   }
 

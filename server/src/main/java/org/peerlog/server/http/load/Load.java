@@ -154,9 +154,9 @@ final class Load {
     Snapshot latest = latestIfAt(ifVersion, call);
     boolean needsRules = latest.version() == 0 && request.options().way() != WayIn.RULES;
     if (request.isDryRun()) {
-      Judged judged = judge(needsRules ? new EmptyPeer(staging.program()) : latest);
-      var _ = merge.sequel(judged.staged()); // It may refuse.
-      return judged.report().put("dry_run", true);
+      return judge(needsRules ? new EmptyPeer(staging.program()) : latest)
+          .report()
+          .put("dry_run", true);
     }
     if (needsRules && installRules()) {
       return save().put("installed_rules", true);
