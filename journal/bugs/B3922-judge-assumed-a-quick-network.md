@@ -22,6 +22,8 @@ All were the judge's. No row was wrong. The first three rules were the same at 7
 The third is the only one that lets a query off: on such a network it may now end at its deadline. Where a hop takes 2 ms, no frame is ever a second old.
 To rule out a query that never ends, we also ran those four seeds once with 600 s and no such allowance. They passed.
 
+Seed 7100725 of `--three-copies --crashes --lost-disks=NONE` was like the fourth. The origin's own node listed a call in a reply whose version was doubted, so the origin dropped that reply. Its calls now count only if its work is in the verdict, as those of other nodes' reports do.
+
 We first meant to mend the fourth in the engine, by naming the peer. But nothing had been sent to it, and nothing waited for it.
 
 ## Test

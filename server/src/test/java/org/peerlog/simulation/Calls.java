@@ -30,8 +30,15 @@ import org.peerlog.datalog.value.Row;
 final class Calls {
   /**
    * @param isAsk whether it only asks the origin to carry those calls
+   * @param listers the peers whose reply only lists them. They are made if the origin takes that.
    */
-  private record Sent(long attempt, long id, int from, Set<Integer> callees, boolean isAsk) {}
+  private record Sent(
+      long attempt,
+      long id,
+      int from,
+      Set<Integer> callees,
+      boolean isAsk,
+      List<Message.PeerWork> listers) {}
 
   private record Sealed(int from, long at, Set<Integer> callees) {}
 
@@ -49,10 +56,10 @@ final class Calls {
           note(visit, visit.id(), from, peersIn(WalkEntries.read(visit.calls())));
       case Visit visit -> note(visit, 0, from, peersIn(WalkEntries.read(visit.calls())));
       case VisitReply reply -> {
-        note(reply, 0, from, calleesIn(reply));
+        add(reply, new Sent(reply.attempt(), 0, from, calleesIn(reply), false, reply.peers()));
         Set<Integer> asked = new HashSet<>();
         reply.consults().asks().forEach(ask -> asked.add(ask.peer()));
-        add(reply, new Sent(reply.attempt(), 0, from, asked, /* isAsk= */ true));
+        add(reply, new Sent(reply.attempt(), 0, from, asked, /* isAsk= */ true, reply.peers()));
       }
       case Message.Report report -> {
         note(report, 0, from, calleesIn(report.batch()));
@@ -111,7 +118,7 @@ final class Calls {
     Set<Integer> peers = new HashSet<>();
     for (Sent each : of(audit)) {
       boolean isKnown =
-          each.from == audit.node.id
+          (each.from == audit.node.id && each.listers.stream().allMatch(isInVerdict))
               || (reported.get(each.id) instanceof List<Message.PeerWork> makers
                   && makers.stream().allMatch(isInVerdict));
       if (each.attempt == attempt && isKnown) {
@@ -128,7 +135,7 @@ final class Calls {
   }
 
   private void note(Message message, long id, int from, Set<Integer> callees) {
-    add(message, new Sent(message.attempt(), id, from, callees, /* isAsk= */ false));
+    add(message, new Sent(message.attempt(), id, from, callees, /* isAsk= */ false, List.of()));
   }
 
   private void add(Message message, Sent calls) {
