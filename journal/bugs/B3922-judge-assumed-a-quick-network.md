@@ -19,10 +19,15 @@ All were the judge's. No row was wrong. The first three rules were the same at 7
 | 1194, 1469, 1861, 2629 | a query of 60 s has no cause to be late | A slow link's stragglers take up to 240 hops' time, here 14 to 21 s for one frame | demands an end within 30 s, not counting time in which one of the query's frames was over a second old |
 | 2508 | a peer that was called is not named | A maker asked the origin to carry a call to a node of an older release. The origin dropped that ask, and the deadline came before the maker's tables made the call | takes no ask for a call, if its origin has seen that peer's node as older |
 
-The third is the only one that lets a query off: on such a network it may now end at its deadline. Where a hop takes 2 ms, no frame is ever a second old.
+The third lets a query off: on such a network it may now end at its deadline. Where a hop takes 2 ms, no frame is ever a second old.
 To rule out a query that never ends, we also ran those four seeds once with 600 s and no such allowance. They passed.
 
 Seed 7100725 of `--three-copies --crashes --lost-disks=NONE` was like the fourth. The origin's own node listed a call in a reply whose version was doubted, so the origin dropped that reply. Its calls now count only if its work is in the verdict, as those of other nodes' reports do.
+
+Two of 3,824 later seeds had the same cause. In 7401733 a chain of 91 hops took over 60 s with no stall. In 7402647 a dead peer was first called 1.6 s before the deadline, and so was named as late.
+Both rules now add the query's own hops at the slowest link, as far as a hop takes over 10 ms. That is zero in every other scenario.
+
+The new `--many --outages` named peers that only a link's locked record calls, which the judge can't read. A plain search judges those, as it does under members' own rules.
 
 We first meant to mend the fourth in the engine, by naming the peer. But nothing had been sent to it, and nothing waited for it.
 

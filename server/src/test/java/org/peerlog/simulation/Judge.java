@@ -48,6 +48,9 @@ record Judge(
   /** Enough for a link to be lost or restored, and then for the longest pause and a poll. */
   private static final long TIME_TO_NOTICE = 4 * SECOND;
 
+  /** The other times allow for hops of up to this. */
+  private static final long QUICK_HOP = SECOND / 100;
+
   /** A client is given only the first. */
   private static final int PROOFS_JUDGED = 2;
 
@@ -85,7 +88,7 @@ record Judge(
       checkThatOnlyPeersItCallsAreNamed(audit, verdict, chains.mayCall(audit.text, facts));
     }
     if (liar == null
-        && audit.node.kept != null
+        && (audit.node.kept != null || mayHaveLockedRecords())
         && consortium.workload instanceof SupplyChains chains) {
       checkThatOnlyPeersItCallsAreNamed(audit, verdict, chains.mayCall(audit.text, facts));
     }
@@ -130,7 +133,15 @@ record Judge(
 
   /** The calls in a link's records can't be read from a frame, so a plain search judges those. */
   private boolean mayHaveLockedRecords() {
-    return consortium.workload instanceof OwnRules && !tuning.paths().equals(PathSettings.OFF);
+    return !tuning.paths().equals(PathSettings.OFF)
+        && (consortium.workload instanceof OwnRules
+            || (consortium.workload instanceof SupplyChains chains && chains.asksOnlyWalks()));
+  }
+
+  /** What its own chain of hops may take on slow links. It is zero unless nodes are very far. */
+  private long travelOf(Audit audit) {
+    long farness = Math.max(0, network.latency - QUICK_HOP);
+    return farness * Network.MOST_SLOWNESS * requireNonNull(audit.verdict).stats().hops();
   }
 
   private static boolean isDebt(Missing missing) {
@@ -152,8 +163,8 @@ record Judge(
                 consortium.directory.peer(id) instanceof Peer peer
                     && peer.nodes().stream().noneMatch(audit.node.seemedOlder::contains));
     // A node that was paused has yet to find out what has happened meanwhile.
-    boolean hasHadTime =
-        scheduler.now() - Math.max(audit.askedAt, audit.node.resumedAt()) > TIME_TO_NOTICE;
+    long awake = scheduler.now() - Math.max(audit.askedAt, audit.node.resumedAt());
+    boolean hasHadTime = awake > TIME_TO_NOTICE;
     for (Peer peer : consortium.directory.peers()) {
       String name = Consortium.name(peer);
       List<Missing.Reason> reasons =
@@ -180,7 +191,8 @@ record Judge(
             "a peer that was never called is named",
             name);
         audit.require(
-            !hasHadTime || nemesis.downFor(peer) < scheduler.now() - audit.askedAt,
+            awake <= TIME_TO_NOTICE + travelOf(audit)
+                || nemesis.downFor(peer) < scheduler.now() - audit.askedAt,
             "a peer that has been down all along is called late",
             name);
       }
@@ -338,8 +350,8 @@ record Judge(
     long asOf = audit.question.asOf().getOrDefault(missing.peer(), history.latest());
     PeerState named = history.at(Math.min(asOf, history.latest()));
     boolean overdue = scheduler.now() >= audit.deadline();
-    long stalled = wiretap.stalls.of(audit.id, scheduler.now());
-    boolean hurried = audit.question.timeLeft().toNanos() - stalled < USUAL_TIME;
+    long onNetwork = wiretap.stalls.of(audit.id, scheduler.now()) + travelOf(audit);
+    boolean hurried = audit.question.timeLeft().toNanos() - onNetwork < USUAL_TIME;
     return switch (missing.reason()) {
       case UNREACHABLE ->
           // If the copy that was asked stops serving, the client is sent to the other at once.

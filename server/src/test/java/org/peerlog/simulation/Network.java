@@ -29,6 +29,8 @@ final class Network {
   /** Later than a node remembers that a query is over. */
   static final long LATEST_ECHO = 8 * SECOND;
 
+  static final int MOST_SLOWNESS = 8;
+
   private static final int NO_KEY = -1;
 
   private record Ends(int from, int to) {}
@@ -37,7 +39,7 @@ final class Network {
   final class Link {
     private final SimulatedNode from;
     private final SimulatedNode to;
-    private final int slowness = dice.chance(slowShare) ? dice.between(2, 8) : 1;
+    private final int slowness = dice.chance(slowShare) ? dice.between(2, MOST_SLOWNESS) : 1;
 
     /** How many faults now cut or congest it. */
     int cuts;

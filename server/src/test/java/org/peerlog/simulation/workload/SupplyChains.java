@@ -180,6 +180,11 @@ public final class SupplyChains implements Workload {
     }
   }
 
+  /** Only then can {@link #mayCall} judge its queries. */
+  public boolean asksOnlyWalks() {
+    return onlyWalks;
+  }
+
   SupplyChains forKeptTables() {
     isDated = true;
     steps.addAll(Collections.nCopies(4 * steps.size(), FORWARDING_STEPS.getFirst()));
