@@ -5,7 +5,38 @@
 At full size a few one-core suppliers are full, and their cost is frames. In `RelayBenchmark`, at 400 nodes and 40 ms, a cold audit took about 780: 366 visits, their replies, and 52 frames that only said that it was over.
 It needs 135 nodes, so each was visited 2.7 times. The goal was 520, on Keelworks and on a graph with deep bills inside each maker, with no worse p99.
 
-RESULTS
+## What it gave
+
+**The goal is missed:** a cold audit takes 550 to 615 frames once most heights are known, and 616 to 663 with few. [The raw lines](results/holding-calls.md) have the commands. No answer was wrong.
+
+*Taught* is 1,000 audits of subjects that were never asked, after 1,000 of others, at 20 million facts. By the model that is as well taught as 400,000 audits leave 8 billion. The seeds were not tuned on.
+Frames are visits, replies and ends. The probes' own frames, about 35 for each audit here, are the same before and after, and are left out.
+
+| taught, at 200 a second | frames before | after | mean ms before | after | p99 before | after |
+|---|---|---|---|---|---|---|
+| Keelworks | 814, 780, 836 | 570, 550, 592 | 397, 373, 403 | 398, 388, 418 | 953, 828, 1,070 | 840, 884, 1,013 |
+| deep | 826, 789, 846 | 592, 568, 614 | 409, 391, 438 | 413, 407, 445 | 930, 980, 1,283 | 959, 1,026, 1,209 |
+
+So 29% fewer frames on either graph cost about 10 ms of the mean wait and 17 of the median. The p99 moved by under an eighth, either way.
+Teaching took 1.4 to 2.3 kB of an audit's 250 to 340, and the heights in replies 4 to 6 kB. All bytes together still fell by 2 to 4%. The largest table had 128 KiB. The CPU time for heights was not measured.
+
+*Hardly taught* is the earlier study's run, on one seed: 8 billion facts, and 1,000 audits asked twice, so that their loops are known. An origin has seen about five audits, and 30% of the calls have a height.
+
+| each on top of the ends | Keelworks: frames | mean, p99 | deep: frames | mean, p99 |
+|---|---|---|---|---|
+| before | 784 | 379, 858 | not run | |
+| no late ends | 732 | 379, 860 | not run | |
+| depth, with one slack for each origin | 625 | 379, 851 | 740 | 412, 1,057 |
+| slack by lead alone, in its first form | 644 | 384, 850 | 721 | 409, 1,080 |
+| slack by lead, and heights | 616 | 396, 874 | 663 | 431, 1,098 |
+
+On Keelworks with few heights, the design that we dropped is as good, and 17 ms quicker. It learns from one audit, where a table needs several.
+
+**Beside other changes,** on one seed and after 600 audits: with kept tables, which already confirm the known parts in one round, 311 visits became 289.
+
+**A walk that asks a certifier gains only the ends.** Where a tenth of the members ask one, holding saved 16% of the frames, but the mean wait rose from 550 ms to 639.
+The asks leave together near a walk's end, and we believe that they overlap its thin last rounds, which holding makes wide. Counting their two rounds in each height made it 660.
+So a walk holds and teaches nothing from its first ask on. In a shorter run that had the frames and the wait of no holding: 758 and 541 ms, against 758 and 542.
 
 ## Frames that are no visit
 
@@ -26,7 +57,7 @@ Among a few nodes the next visit comes soon, so nothing changed there, and the p
 
 ## Which calls can wait
 
-A call can miss a round if another has a longer chain below it, and its node may then be needed anyway. A model with no engine tried the rules, on five graphs. [Its lines and its code](results/holding-calls.md) are kept.
+A call can miss a round if another has a longer chain below it, and its node may then be needed anyway. A model with no engine tried the rules, on five graphs. [Its code](results/holding-calls-model.txt) is kept.
 *Deep* scatters each bill's lines over up to three nested sub-assemblies of its maker, and *innermost* puts them all in the last. *Random* has lines of any lower level, and in *makers* each member makes only two levels.
 
 | visits, and rounds | Keelworks | deep | innermost | random | makers |
@@ -72,8 +103,11 @@ There is no frame for this, and no work in the background.
 
 ## What stands in the way
 
-STANDS
+- **New parts have no height.** With every height known, 393 visits became 271, which is 505 frames for an audit of the usual 366. The parts near a new subject are new too, and the model needs a million audits to come within 3% of that. Only nights or work in the background could teach them sooner.
+- **A quarter to two fifths of a round is lost** while only some heights are known, and none when all are. The cause was not found. Waiting for all stragglers in a round that holds calls left the mean as it was, and so did counting only unknown calls for the slack.
+- **Certifiers,** as above: their frames and their wait can't yet both be had.
+- **The floor for these rounds is about 500.** Below that, a node must be visited in fewer of them, and holding small visits took three more rounds for a tenth.
 
 ## Tests
 
-`EndedQueriesTest` counts the ends. `HeldCallsTest` runs real engines on random bills against a plain search: true heights, false ones, a private peer, a loop, faults and a node of 0.4.0. `CallSlackTest` and `LineHeightsTest` have the two tables.
+`EndedQueriesTest` counts the ends. `HeldCallsTest` runs real engines on random bills against a plain search: true heights, false ones, a private peer, a loop, a certifier, faults and a node of 0.4.0. `CallSlackTest` and `LineHeightsTest` have the two tables.

@@ -228,6 +228,23 @@ class HeldCallsTest {
   }
 
   @Test
+  void aWalkThatAsksACertifierHoldsAndTeachesNothing() {
+    drawTiers(8);
+    for (int maker = 1; maker < PEERS - 1; maker += 2) {
+      rules.put(maker, RULES.replace("status(_P, ok).", "status(P, ok) :- approved@y(P)."));
+    }
+    rules.put(PEERS - 1, RULES + ".export approved. .mode approved(+). approved(_P).\n");
+    startWithHeights();
+    var _ = peers.withSeals();
+    var _ = audit(top(0));
+    var _ = audit(top(0));
+
+    assertThat(sent)
+        .anyMatch(each -> each instanceof Visit visit && !visit.consults().asks().isEmpty());
+    assertThat(lessonsSent()).isZero();
+  }
+
+  @Test
   void aNodeOfTheLastReleaseIsNeitherAskedNorTaught() {
     drawTiers(6);
     startWithHeights();
