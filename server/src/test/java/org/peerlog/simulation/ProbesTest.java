@@ -135,6 +135,33 @@ class ProbesTest {
   }
 
   @Test
+  void aCustomersLoadDoesNotHoldUpTheProbesOfASuppliersWrite() {
+    start(17, 0, _ -> true);
+    int supplier = supplierOnAnotherNode();
+    Hints suppliers = nodes.get(peer(supplier).primary()).hints();
+    int third =
+        IntStream.range(1, 40)
+            .filter(id -> peer(id).primary() != peer(0).primary())
+            .filter(id -> peer(id).primary() != peer(supplier).primary())
+            .min()
+            .orElseThrow();
+    load(_ -> true);
+    pass(HOUR);
+    nodes.get(peer(supplier).primary()).learningMillis = 20;
+    for (int assembly = 0; assembly < 3000; assembly++) {
+      bills.addLine(bills.newPart(0), bills.newPart(supplier));
+    }
+    load(peer -> peer == 0);
+    serve(15 * SECOND);
+
+    bills.addLine(bills.newPart(supplier), bills.newPart(third));
+    load(peer -> peer == supplier);
+    serve(10 * SECOND);
+    assertThat(suppliers.count(Hints.Event.PROBES)).isBetween(10L, 1000L);
+    assertThat(nodes.get(peer(third).primary()).hints().count(Hints.Event.PROBES)).isPositive();
+  }
+
+  @Test
   void aReroutedLoopIsKnownInSecondsBesideQueriesToo() {
     start(14, 1000, _ -> true);
     List<Part> loop = bills.addLoop(0.25);

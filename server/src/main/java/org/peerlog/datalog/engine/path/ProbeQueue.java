@@ -9,10 +9,11 @@ import org.peerlog.datalog.engine.path.MappingStep.Probe;
 
 /**
  * The probes that wait at one node. The deepest goes first, and the shallowest makes room. So a
- * supplier that is sent more than it can follow only thins the starts, and cuts no loop.
+ * supplier that is sent more than it can follow only thins the starts, and cuts no loop. At each
+ * depth the wide ones go first, since a write's are among those.
  */
 final class ProbeQueue {
-  private final NavigableMap<Integer, SequencedSet<Probe>> byDepth = new TreeMap<>();
+  private final NavigableMap<Integer, SequencedSet<Probe>> byRank = new TreeMap<>();
   private final int capacity;
   private int size;
 
@@ -26,23 +27,27 @@ final class ProbeQueue {
 
   /** Returns false if some probe had to be dropped. */
   boolean add(Probe probe) {
-    if (byDepth.computeIfAbsent(probe.depth(), _ -> new LinkedHashSet<>()).add(probe)
+    if (byRank.computeIfAbsent(rankOf(probe), _ -> new LinkedHashSet<>()).add(probe)
         && ++size > capacity) {
-      var _ = removeAt(byDepth.firstKey());
+      var _ = removeAt(byRank.firstKey());
       return false;
     }
     return true;
   }
 
   @Nullable Probe poll() {
-    return isEmpty() ? null : removeAt(byDepth.lastKey());
+    return isEmpty() ? null : removeAt(byRank.lastKey());
   }
 
-  private Probe removeAt(int depth) {
-    SequencedSet<Probe> some = byDepth.getOrDefault(depth, new LinkedHashSet<>(0));
+  private static int rankOf(Probe probe) {
+    return 2 * probe.depth() + (probe.credit() > probe.depth() ? 1 : 0);
+  }
+
+  private Probe removeAt(int rank) {
+    SequencedSet<Probe> some = byRank.getOrDefault(rank, new LinkedHashSet<>(0));
     Probe first = some.removeFirst();
     if (some.isEmpty()) {
-      byDepth.remove(depth);
+      byRank.remove(rank);
     }
     size--;
     return first;

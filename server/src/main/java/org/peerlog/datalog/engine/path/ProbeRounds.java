@@ -125,8 +125,12 @@ final class ProbeRounds {
     return roundsSinceLoad;
   }
 
-  boolean hasWork() {
-    return !written.isEmpty() || round != null;
+  boolean isInRound() {
+    return round != null;
+  }
+
+  boolean hasWritten() {
+    return !written.isEmpty();
   }
 
   @Nullable Value pollWritten() {

@@ -75,6 +75,10 @@ final class Prober {
   /** The peers whose rounds have work, which take turns. */
   private final ArrayDeque<Integer> due = new ArrayDeque<>();
 
+  /** Likewise, those with keys that small writes have changed. */
+  private final ArrayDeque<Integer> withWrites = new ArrayDeque<>();
+
+  private boolean isTurnOfWrites;
   private Iterator<Link> toRenew = Collections.emptyIterator();
   private int renewedIn;
   private long lookAt;
@@ -120,7 +124,8 @@ final class Prober {
   }
 
   long wakesAt() {
-    boolean hasWork = !waiting.isEmpty() || !due.isEmpty() || toRenew.hasNext();
+    boolean hasWork =
+        !waiting.isEmpty() || !due.isEmpty() || !withWrites.isEmpty() || toRenew.hasNext();
     long workAt = hasWork ? Math.max(pace.probesAt(), mapper.mayBeginAt()) : Long.MAX_VALUE;
     return Math.max(pausesUntil, Math.min(Math.min(outbox.dueAt(), lookAt), workAt));
   }
@@ -166,6 +171,7 @@ final class Prober {
   private void look() {
     lookAt = now + LOOK_MILLIS;
     due.clear();
+    withWrites.clear();
     Map<Integer, ProbeRounds> before = Map.copyOf(rounds);
     rounds.clear();
     for (Peer peer : context.directory().peers()) {
@@ -178,8 +184,11 @@ final class Prober {
         if (context.latest(peer) instanceof Snapshot latest
             && tableOf(latest) instanceof Index table) {
           own.look(latest, table, now);
-          if (own.hasWork()) {
+          if (own.isInRound()) {
             due.add(peer.id());
+          }
+          if (own.hasWritten()) {
+            withWrites.add(peer.id());
           }
         }
       }
@@ -190,8 +199,28 @@ final class Prober {
     }
   }
 
-  /** Others' probes go first, so a node starts no more than it can keep up with. */
+  /**
+   * Written keys take turns with all else, so that no load delays them, nor they a load's probes.
+   */
   private boolean takeStep() {
+    isTurnOfWrites = !isTurnOfWrites;
+    return isTurnOfWrites ? startWritten() || takeOtherStep() : takeOtherStep() || startWritten();
+  }
+
+  private boolean startWritten() {
+    while (withWrites.poll() instanceof Integer peer) {
+      if (rounds.get(peer) instanceof ProbeRounds own && own.pollWritten() instanceof Value key) {
+        withWrites.add(peer);
+        int credit = WIDE_CREDIT_PER_STEP * deep;
+        follow(callOf(peer, Row.of(key)), null, 0, credit, /* isOfARound= */ false);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Others' probes go before its rounds, so a node starts no more than it can keep up with. */
+  private boolean takeOtherStep() {
     if (waiting.poll() instanceof Probe probe) {
       if (context.directory().peer(probe.caller()) instanceof Peer caller) {
         follow(
@@ -204,7 +233,7 @@ final class Prober {
     } else if (toRenew.hasNext()) {
       renewIfDue(toRenew.next());
     } else if (due.poll() instanceof Integer peer) {
-      if (rounds.get(peer) instanceof ProbeRounds own && own.hasWork()) {
+      if (rounds.get(peer) instanceof ProbeRounds own && own.isInRound()) {
         due.add(peer);
         startNext(peer, own);
       }
@@ -215,18 +244,13 @@ final class Prober {
   }
 
   private void startNext(int peer, ProbeRounds own) {
-    int wide = WIDE_CREDIT_PER_STEP * deep;
-    if (own.pollWritten() instanceof Value key) {
-      follow(callOf(peer, Row.of(key)), null, 0, wide, /* isOfARound= */ false);
-    } else {
-      roundOfSlice = Math.max(roundOfSlice, own.roundsSinceLoad());
-      own.advance(
-          now,
-          key -> {
-            int credit = ++chance % WIDE_ONE_IN == 0 ? wide : 0;
-            follow(callOf(peer, Row.of(key)), null, 0, credit, /* isOfARound= */ true);
-          });
-    }
+    roundOfSlice = Math.max(roundOfSlice, own.roundsSinceLoad());
+    own.advance(
+        now,
+        key -> {
+          int credit = ++chance % WIDE_ONE_IN == 0 ? WIDE_CREDIT_PER_STEP * deep : 0;
+          follow(callOf(peer, Row.of(key)), null, 0, credit, /* isOfARound= */ true);
+        });
   }
 
   /**
