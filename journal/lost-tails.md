@@ -6,8 +6,8 @@ With no manifest, a file that is cut between two lines has the bytes of a true r
 
 ## The decision
 
-The reader tells the node how each file ends: its first and last rows, its number of rows, and whether a count vouches for it. The node keeps those as a statement in `imported`, so they are replicated, and need no new rules.
-A file is refused if it has lost the line with which the last ended, and has fewer rows than that had, besides its new lines. In an indented bill, the lines that the last is inside count too.
+The reader tells the node how each file ends: its first and last rows, marks of the rows at its end, and whether a count vouches for it. The node keeps those as a statement in `imported`, so they are replicated, and need no new rules.
+A file is refused if it has lost the line with which the last ended, and does not reach the row with which that ended. In an indented bill, the lines that the last is inside count too.
 
 | option | outcome |
 |---|---|
@@ -39,6 +39,19 @@ The 26 are the price of [refusing rows that nothing reads](unread-rows.md). Rele
 At first any new line, or another first one, let a file pass ([B3512](bugs/B3512-cut-file-with-a-new-line-passes.md)). That took the guard away on most nights, for a coincidence: a last line is deleted as often on those as on any other.
 Now a new line counts only as the last, where it may have replaced the lost one, or if a sub-assembly still has the lost line's part. That is the guide's second night, which follows 0.4.0's manual and must go on working. The first row only tells which of several files follows one that is gone.
 `MonthOfNightsTest` still has 0 of 360 nights refused for a lost last line. An honest deletion of the very last line now needs the flag on a night with new lines too.
+
+## Marks in place of counts
+
+A last line may still be in the file, and be left out because it has ended. At first the node inferred that from the number of rows, less the new lines. Any replaced line then refused a whole file ([B3887](bugs/B3887-whole-file-is-taken-for-a-cut-one.md)), and any added row that was no new line hid a cut ([B3886](bugs/B3886-cut-file-gains-a-row-that-is-no-new-line.md)).
+Now the reader marks each row with a hash of its names as they are written, and the number of earlier rows with those names. The node keeps the very last row's mark, and looks for it among the last 200 rows that the next file leaves out after its last line.
+
+| option | outcome |
+|---|---|
+| The key of only the last row that was read | An ended row that is added after it would refuse a whole file. Not built |
+| A mark with no number | The ended row of a line would stand for the valid one after it, which a cut took. Not built |
+| Match the marks of rows that are taken too | Built first. An indented file that is cut after an earlier use of its last part would pass |
+
+The numbers take about 24 bytes for each distinct line while the file is read, and only if it is indented or its mapping can leave rows out.
 
 ## What is left
 

@@ -4,7 +4,7 @@
 - Promises: P210, P158
 - Tests: CutFilesTest
 - Kind: false-pass
-- Symptom: With no manifest, a file of bills is taken if it is cut just after a line that is new that night, or loses only new lines. So is one with a new line whose lost last part is still in a sub-assembly. The product can then pass.
+- Symptom: With no manifest, a file of bills is taken if it is cut just after or inside a line that is new that night, or loses only new lines. So is one with a new line whose lost last part is still in a sub-assembly. The product can then pass.
 - Workaround: Have the export write a manifest or a closing line.
 
 ## How it showed

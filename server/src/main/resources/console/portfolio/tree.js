@@ -72,7 +72,7 @@ export function treePane(client) {
     let supplies;
     if (lines.verdict && mayBePartlyAccepted(audit)) {
       const bySupplier = await askMore({ form: "upstream.findings" });
-      const bought = bySupplier && (await askMore({ form: undefined, query: LINES_WITH_SUPPLIERS }));
+      const bought = bySupplier && (await askMore({ form: undefined, admitted: undefined, query: LINES_WITH_SUPPLIERS }));
       if (!bought) return;
       if (bySupplier.state === "complete" && bought.state === "complete")
         supplies = { findings: findingsOf(bySupplier), lines: bought.rows };

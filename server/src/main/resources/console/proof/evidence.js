@@ -14,7 +14,7 @@ const MAX_ROWS = 50;
  */
 export async function evidence(client, answer, row, query, signal) {
   const parameters = Object.fromEntries(answer.columns.map((name, i) => [name, row[i]]));
-  const { form, ...rest } = answer.repetition;
+  const { form, admitted, ...rest } = answer.repetition;
   const asked = new Answer(client, { ...rest, query, parameters });
   signal.addEventListener("abort", () => asked.cancel());
 

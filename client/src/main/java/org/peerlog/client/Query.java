@@ -176,9 +176,15 @@ public record Query(
         sign);
   }
 
-  /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
+  /**
+   * At the versions and on the date of an earlier answer, so that it gives that answer again. A
+   * form is also asked {@link #among} its members, unless it is {@link #signed}.
+   */
   public Query repeating(Verdict verdict) {
-    return asOf(verdict.versions(), verdict.epochs()).on(verdict.today());
+    boolean pinsMembers = form != null && !sign && !verdict.versions().isEmpty();
+    return asOf(verdict.versions(), verdict.epochs())
+        .on(verdict.today())
+        .among(pinsMembers ? verdict.admitted() : null);
   }
 
   /** A node of 0.3.0, which keeps nothing, refuses it if it is true. */
@@ -214,6 +220,7 @@ public record Query(
         sign);
   }
 
+  /** A node signs only for its present members, so this undoes {@link #among}. */
   public Query signed() {
     return new Query(
         text,
@@ -223,7 +230,7 @@ public record Query(
         versions,
         epochs,
         notBefore,
-        admitted,
+        null,
         today,
         fresh,
         profile,

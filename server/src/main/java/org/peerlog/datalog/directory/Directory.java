@@ -20,6 +20,7 @@ public final class Directory {
   private static final int UNHEARD_OF_NODES = 1024;
 
   private final long serial;
+  private final int admitted;
   private final int lastNode;
   private final long offCopiesDigest;
   private final List<NodeAddress> nodes;
@@ -51,11 +52,12 @@ public final class Directory {
       List<Peer> peers,
       Map<Integer, String> keys,
       Map<Integer, Moves> moves) {
-    this(serial, nodes, peers, keys, moves, Set.of());
+    this(serial, 0, nodes, peers, keys, moves, Set.of());
   }
 
   private Directory(
       long serial,
+      int admitted,
       List<NodeAddress> nodes,
       List<Peer> peers,
       Map<Integer, String> keys,
@@ -72,6 +74,7 @@ public final class Directory {
     this.peers = List.copyOf(peers);
     nodes.forEach(node -> nodesById.put(node.id(), node));
     peersById = new Peer[peers.stream().mapToInt(Peer::id).max().orElse(-1) + 1];
+    this.admitted = Math.max(admitted, peersById.length);
     for (Peer peer : peers) {
       peersById[peer.id()] = peer;
       peersByName.put(Row.of(peer.name()), peer);
@@ -91,6 +94,7 @@ public final class Directory {
   public Directory without(Predicate<Peer> unwanted) {
     return new Directory(
         serial,
+        admitted,
         nodes,
         peers.stream().filter(unwanted.negate()).toList(),
         keys,
@@ -102,7 +106,18 @@ public final class Directory {
   public Directory withUnknownOwners(Set<String> names) {
     return names.equals(unknownOwners)
         ? this
-        : new Directory(serial, nodes, peers, keys, moves, names);
+        : new Directory(serial, admitted, nodes, peers, keys, moves, names);
+  }
+
+  /** Those of its peers that were among the first so many, as if no more had ever been admitted. */
+  public Directory withAdmitted(int count) {
+    List<Peer> first = peers.stream().filter(peer -> peer.id() < count).toList();
+    return new Directory(serial, count, nodes, first, keys, moves, unknownOwners);
+  }
+
+  /** How many peers have ever been admitted. It does not fall when one leaves. */
+  public int admitted() {
+    return admitted;
   }
 
   public boolean hasUnknownOwner(Peer peer) {

@@ -406,11 +406,12 @@ public record Register(
     var signed = new HashMap<Integer, Moves>();
     peers.forEach(peer -> signed.put(peer.id(), movesOf(peer.name().toString())));
     return new Directory(
-        serial,
-        nodes.stream().map(Node::address).toList(),
-        peers,
-        nodes.stream().collect(toMap(node -> node.address().id(), Node::key)),
-        signed);
+            serial,
+            nodes.stream().map(Node::address).toList(),
+            peers,
+            nodes.stream().collect(toMap(node -> node.address().id(), Node::key)),
+            signed)
+        .withAdmitted(nextPeer);
   }
 
   /** One line for each node and peer, so that members can read and compare directories. */

@@ -16,22 +16,27 @@ import org.peerlog.datalog.value.Value;
  * @param start a hash of the names that its first row begins with; empty if it has no row
  * @param rows the fields of its last row, if it has one. In an indented bill, those of the rows
  *     that this is inside come first
- * @param count of all its rows, also those that the mapping file leaves out
+ * @param marks one for its last line, and one for each row after that, which the mapping file
+ *     leaves out; of very many, only the last. A row keeps its mark when it comes to be left out
  * @param isVouchedFor whether a manifest or a closing line vouches for the number of its rows
  */
 public record FileEnd(
-    String start, List<List<String>> rows, long count, boolean lacksLineEnd, boolean isVouchedFor) {
+    String start,
+    List<List<String>> rows,
+    List<String> marks,
+    boolean lacksLineEnd,
+    boolean isVouchedFor) {
   private static final String START = "first_row";
   private static final String ROWS = "last_rows";
   private static final String LACKS_LINE_END = "lacks_line_end";
-  private static final String COUNT = "row_count";
+  private static final String MARKS = "last_marks";
   private static final String VOUCHED_FOR = "vouched_for";
   private static final int MOST_CHARACTERS = 4_000;
 
   public static FileEnd of(
       Value @Nullable [] first,
       Stream<Value[]> rows,
-      long count,
+      List<String> marks,
       boolean lacksLineEnd,
       boolean isVouchedFor) {
     String start =
@@ -39,7 +44,7 @@ public record FileEnd(
             ? ""
             : Integer.toHexString(fieldsOf(first).stream().limit(2).toList().hashCode());
     return new FileEnd(
-        start, rows.map(FileEnd::fieldsOf).toList(), count, lacksLineEnd, isVouchedFor);
+        start, rows.map(FileEnd::fieldsOf).toList(), marks, lacksLineEnd, isVouchedFor);
   }
 
   public static List<String> fieldsOf(Value[] row) {
@@ -57,15 +62,22 @@ public record FileEnd(
                 .filter(row -> !row.isEmpty())
                 .map(row -> List.of(row.split("\t", -1)))
                 .toList(),
-            countIn(options.get(COUNT)),
+            Stream.of(options.getOrDefault(MARKS, "").split("\\s"))
+                .filter(mark -> !mark.isEmpty())
+                .toList(),
             options.containsKey(LACKS_LINE_END),
             options.containsKey(VOUCHED_FOR))
         : null;
   }
 
-  /** 0 for what is no count. */
-  public static long countIn(@Nullable String text) {
-    return text != null && text.matches("\\d{1,18}") ? Long.parseLong(text) : 0;
+  /** That of its very last row; empty if it has none. */
+  public String lastMark() {
+    return marks.isEmpty() ? "" : marks.getLast();
+  }
+
+  /** Whether the row with that mark comes after its last line, and so is left out. */
+  public boolean endsByLeavingOut(String mark) {
+    return marks.lastIndexOf(mark) >= (rows.isEmpty() ? 0 : 1);
   }
 
   /** Of very long rows, only as many of the last as fit. */
@@ -76,7 +88,7 @@ public record FileEnd(
     options.put(
         ROWS, text.substring(text.indexOf('\n', Math.max(0, text.length() - MOST_CHARACTERS))));
     options.put(START, start);
-    options.put(COUNT, String.valueOf(count));
+    options.put(MARKS, String.join(" ", marks));
     if (lacksLineEnd) {
       options.put(LACKS_LINE_END, "true");
     }

@@ -13,7 +13,6 @@ import org.peerlog.datalog.value.Value;
  * maker's own rules add to a sparse one is counted here, since those rules may ask a missing peer.
  */
 final class AwaitedParts {
-  private static final int SOURCE_COUNT = 19;
 
   /** They count the rows of the kind {@link EvidenceQuery#ADDED_SOURCE}. */
   static final String RULES =
@@ -40,12 +39,12 @@ final class AwaitedParts {
     int kind = row.leadingSmallNumber();
     if (kind == EvidenceQuery.ADDED_SOURCE) {
       sources.countRow(partIn(row));
-    } else if (kind == SOURCE_COUNT) {
+    } else if (kind == EvidenceQuery.SOURCE_COUNT) {
       int part = partIn(row);
       sources.expect(part, row.columns(3, 1).reader().getValue());
       withoutBill.set(part, row.hasAt(4, NO_BILL));
     }
-    return kind == SOURCE_COUNT;
+    return kind == EvidenceQuery.SOURCE_COUNT;
   }
 
   /** For any part that has a number, even if it is only named in a line. */

@@ -2,6 +2,7 @@ package org.peerlog.supply.form;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.RowSet;
@@ -56,6 +57,8 @@ final class Dossiers extends PartRows {
   private final Row column = new Row();
   private final RowSet roots;
   private final RowGroups linesApart;
+  private final RowGroups ownSuppliers;
+  private final Tally ownSupplierCounts;
   private final BitSet withLinesApart = new BitSet();
   private final BitSet rootParts = new BitSet();
   private final RowSet packsOfStandards;
@@ -76,6 +79,8 @@ final class Dossiers extends PartRows {
     waivers = new Waivers(memory);
     roots = new RowSet(memory);
     linesApart = new RowGroups(memory);
+    ownSuppliers = new RowGroups(memory);
+    ownSupplierCounts = new Tally(memory);
     packsOfStandards = new RowSet(memory);
     addLine = followsBills ? (row, part) -> bills.add(part, row) : (_, _) -> {};
   }
@@ -217,6 +222,13 @@ final class Dossiers extends PartRows {
         roots.add(part, row.columns(3, 1));
       }
       case EvidenceQuery.ADDED_SOURCE -> addSource(parts.number(row.columns(1, 2)), row);
+      case EvidenceQuery.OWN_SUPPLIER -> {
+        int part = partIn(row);
+        ownSuppliers.add(part, row.columns(3, 1));
+        ownSupplierCounts.countRow(part);
+      }
+      case EvidenceQuery.OWN_SUPPLIER_COUNT ->
+          ownSupplierCounts.expect(partIn(row), valueIn(row, 3));
       default -> partIn(row);
     }
   }
@@ -243,6 +255,13 @@ final class Dossiers extends PartRows {
 
   private static Value valueIn(Row row, int column) {
     return row.columns(column, 1).reader().getValue();
+  }
+
+  /** Those in {@code outside} of a part of the origin's; null unless the query has fetched all. */
+  @Nullable List<Value> ownSuppliersOf(int part) {
+    return ownSupplierCounts.isWhole(part)
+        ? ownSuppliers.of(part).stream().map(row -> valueIn(row, 0)).toList()
+        : null;
   }
 
   /** Whether its maker has given a dossier that has only the evidence. */

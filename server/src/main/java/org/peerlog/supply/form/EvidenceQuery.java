@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.value.Value;
+import org.peerlog.supply.rules.StandardRelease;
 
 /**
  * Extends a query whose rows are parts and their makers, so that it also fetches each one's dossier
@@ -55,6 +57,9 @@ record EvidenceQuery(
   static final int COVERED = 16;
   static final int ADDED_SOURCE = 17;
   static final int LATER_WAIVER = 18;
+  static final int SOURCE_COUNT = 19;
+  static final int OWN_SUPPLIER = 20;
+  static final int OWN_SUPPLIER_COUNT = 21;
 
   static final String GOAL = "?- form_row(Kind, Part, Maker, C1, C2, C3, C4, C5, C6, C7).";
 
@@ -111,6 +116,14 @@ record EvidenceQuery(
           form__on_day__waived@O(P, M, _, _, Until SCOPE, D), Until >= D.
       """;
 
+  private static final String OWN_SUPPLIER_RULES =
+      """
+      form_row(20, P, M, S, "", "", "", "", "", "") :- form_part(P, M), M = self,
+          uses(P, M, A), component(A, P, M, _, S), S != M.
+      form_row(21, P, M, Rows, "", "", "", "", "", "") :- form_part(P, M), M = self,
+          Rows = count { S : uses(P, M, A), component(A, P, M, _, S), S != M }.
+      """;
+
   private static final String STANDARD_RULES =
       """
       form_row(6, "", M, S, "", "", "", "", "", "") :- SPARSE, accepted@M(S).
@@ -163,6 +176,16 @@ record EvidenceQuery(
         judge.path("roots").textValue(),
         saved.at("/recall/covers").textValue(),
         judge.has("days") ? saved.days(judge.path("days").asText()) : null);
+  }
+
+  /**
+   * Has that text of such a query also fetch the suppliers in {@code outside} of the origin's own
+   * parts, if its copy alone can't tell them. See {@link JoinedSuppliers}.
+   */
+  static String withOwnSuppliers(String text, Program origin) {
+    return StandardRelease.showsSuppliersThatRestOnOthers(origin) && text.endsWith(GOAL)
+        ? text.substring(0, text.length() - GOAL.length()) + OWN_SUPPLIER_RULES + GOAL
+        : text;
   }
 
   /** The same query, with its one root as the only one of many. */

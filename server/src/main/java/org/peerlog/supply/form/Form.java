@@ -80,7 +80,7 @@ public interface Form {
    * admission, and never reuses a number, so this means the same at every node.
    */
   default int admitted() {
-    return saved().members().peerIdLimit();
+    return saved().members().admitted();
   }
 
   /**
@@ -128,13 +128,17 @@ public interface Form {
   /** What the engine is asked at a peer with these rules. */
   default String queryFor(Program program) {
     String text = text(saved().waiverColumnsIn(program), saved()::constantOf);
-    return withFreeNames(text, taken -> program.relation(taken) != null);
+    return withFreeNames(fittedTo(program, text), taken -> program.relation(taken) != null);
   }
 
   /** As {@link #queryFor}, but the same for every subject, and before {@link #withFreeNames}. */
   default String shapeFor(Program program) {
     int columns = saved().waiverColumnsIn(program);
-    return saved().shape(columns, term -> text(columns, term));
+    return fittedTo(program, saved().shape(columns, term -> text(columns, term)));
+  }
+
+  private String fittedTo(Program program, String text) {
+    return isJudged() ? EvidenceQuery.withOwnSuppliers(text, program) : text;
   }
 
   /**

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -43,6 +42,9 @@ final class Judgement {
       Reason.CONFLICTING_EVIDENCE.saying("too much evidence to judge");
   private static final Fault MADE_AND_BOUGHT =
       Reason.MADE_AND_BOUGHT.saying("its maker buys this number from a non-member");
+  private static final Fault UNTOLD_SUPPLIERS =
+      Reason.UNKNOWN_CONTENTS.saying(
+          "can't tell whether a supplier in outside has joined, since that rests on another peer");
   private static final Fault NOT_LISTED = Reason.NOT_LISTED.saying(MakerStatus.NOT_LISTED);
   private static final int STEPS_PER_PART = 20;
 
@@ -62,7 +64,7 @@ final class Judgement {
 
   private int product = -1;
   private BillFaults billFaults;
-  private Function<Value, Optional<Value>> joinedSupplierOf = _ -> Optional.empty();
+  private Function<Value, JoinedSuppliers.Known> joinedSupplierOf = _ -> JoinedSuppliers.Known.NONE;
 
   /** Why each peer that is missing from the verdict could not be read. */
   private final Map<Value, String> reasons = new HashMap<>();
@@ -274,6 +276,10 @@ final class Judgement {
       Outcome unasked = Outcome.finding(joined(member), Evidence.NONE, BLANK).from(member);
       return markIfWithoutBill(part, own, withRevocation(part, unasked));
     }
+    if (mayHaveUnaskedMember(part, supply)) {
+      Outcome untold = Outcome.finding(UNTOLD_SUPPLIERS, Evidence.NONE, BLANK);
+      return withRevocation(part, untold).settledOnlyIf(isComplete());
+    }
     if (own.has(Reason.BILL_CHANGES) || own.has(Reason.UNFORESEEN)) {
       return own;
     }
@@ -369,14 +375,27 @@ final class Judgement {
     if (supply.nonMember() instanceof Value supplier) {
       return isMember(supplier) ? supplier : null;
     }
-    List<Evidence> all = evidence.of(part);
-    boolean isOwnPurchase =
-        all.stream().anyMatch(Evidence::saysBoughtOutside) && parts.makerOf(part).equals(origin);
     return Stream.concat(
-            all.stream().flatMap(row -> Stream.ofNullable(row.supplier())).filter(isMember),
-            isOwnPurchase ? joinedSupplierOf.apply(parts.nameOf(part)).stream() : Stream.empty())
+            evidence.of(part).stream()
+                .flatMap(row -> Stream.ofNullable(row.supplier()))
+                .filter(isMember),
+            ownJoinedSuppliers(part).members().stream())
         .min(Value::compareTo)
         .orElse(null);
+  }
+
+  private boolean mayHaveUnaskedMember(int part, Bills.Supply supply) {
+    return supply.nonMember() == null && !ownJoinedSuppliers(part).isAll();
+  }
+
+  private JoinedSuppliers.Known ownJoinedSuppliers(int part) {
+    if (evidence.of(part).stream().noneMatch(Evidence::saysBoughtOutside)
+        || !parts.makerOf(part).equals(origin)) {
+      return JoinedSuppliers.Known.NONE;
+    }
+    return dossiers.ownSuppliersOf(part) instanceof List<Value> fetched
+        ? new JoinedSuppliers.Known(fetched.stream().filter(isMember).toList(), true)
+        : joinedSupplierOf.apply(parts.nameOf(part));
   }
 
   /** Of the waivers that accept all of the outcome's reasons, takes the one that lasts longest. */
@@ -462,6 +481,9 @@ final class Judgement {
     for (Bills.Supply supply : supplies) {
       if (unaskedMember(part, supply) instanceof Value member) {
         return joined(member);
+      }
+      if (mayHaveUnaskedMember(part, supply)) {
+        return UNTOLD_SUPPLIERS;
       }
     }
     // Rows that differ in their basis have a bill if any has, and are raw only if all are.

@@ -112,13 +112,12 @@ public final class SavedQuery {
   }
 
   SavedQuery amongFirst(long admitted) {
-    if (admitted > members.peerIdLimit()) {
+    if (admitted > members.admitted()) {
       throw invalid(
-          "can't be asked with `admitted` at %d: this node has not heard of the last of those members, or it has left"
+          "can't be asked with `admitted` at %d: this node has not heard of the last of those members"
               .formatted(admitted));
     }
-    return new SavedQuery(
-        savedQueries, name, values, members.without(peer -> peer.id() >= admitted));
+    return new SavedQuery(savedQueries, name, values, members.withAdmitted((int) admitted));
   }
 
   SavedQuery with(OriginFacts facts, @Nullable StoredWaivers waivers) {

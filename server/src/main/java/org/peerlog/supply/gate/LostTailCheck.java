@@ -5,13 +5,12 @@ import static org.peerlog.supply.gate.StandardTables.PART;
 import static org.peerlog.supply.gate.StandardTables.PRODUCT;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.value.SizeLimits;
 import org.peerlog.datalog.value.Value;
@@ -39,6 +38,25 @@ final class LostTailCheck implements GateCheck {
     }
   }
 
+  /** A line with which an earlier file ended. See {@link FileEnd} for the start and the mark. */
+  private record LastLine(String file, String start, String mark, List<String> line) {
+    static @Nullable LastLine in(Value[] entry) {
+      List<String> words =
+          List.of(entry[2].toString().replace(Provenance.ENDS_A_FILE, "").split("\t", -1));
+      return words.size() == KEY + 3
+          ? new LastLine(words.get(0), words.get(1), words.get(2), words.subList(3, words.size()))
+          : null;
+    }
+
+    boolean isReachedBy(Upload upload) {
+      return line.equals(upload.lastLine()) || upload.end.endsByLeavingOut(mark);
+    }
+
+    boolean isLike(Upload upload) {
+      return start.equals(upload.end.start()) || isReachedBy(upload);
+    }
+  }
+
   @Override
   public List<String> tables() {
     return List.of(BOM, PART, PRODUCT);
@@ -56,11 +74,16 @@ final class LostTailCheck implements GateCheck {
         (name, file) -> file.end.rows().forEach(row -> ends.add(entryOf(name, file.end, row))));
     List<Value[]> stored = new ArrayList<>();
     write.after.forEach(Provenance.RELATION, 0, NONE, each -> stored.add(each.row()));
+    List<LastLine> earlier =
+        stored.stream().flatMap(entry -> Stream.ofNullable(LastLine.in(entry))).toList();
     boolean isRefused = write.request.allowsRemovals() || files.isEmpty() || notes.needs() != null;
     for (Value[] entry : stored) {
       if (!ends.remove(List.of(entry))) {
         write.history.remove(Provenance.RELATION, entry);
-        isRefused = isRefused || refuseIfLost(write, entry[2].toString(), files, notes);
+        isRefused =
+            isRefused
+                || (LastLine.in(entry) instanceof LastLine last
+                    && refuseIfLost(write, last, heirsOf(last, earlier, files), notes));
       }
     }
     ends.stream()
@@ -93,29 +116,46 @@ final class LostTailCheck implements GateCheck {
   private static List<Value> entryOf(String file, FileEnd end, List<String> line) {
     String statement =
         Provenance.ENDS_A_FILE
-            + "%s\t%s\t%d\t%s"
-                .formatted(file, end.start(), end.count(), String.join("\t", line.subList(0, KEY)));
+            + "%s\t%s\t%s\t%s"
+                .formatted(
+                    file, end.start(), end.lastMark(), String.join("\t", line.subList(0, KEY)));
     return List.of(NONE, NONE, Value.of(statement), Value.of(0), NONE);
   }
 
   /**
-   * An export may have its day in its name, so any of tonight's files may follow one that is gone.
+   * An export may have its day in its name. So a file that is gone is followed by any that begins
+   * or ends alike, or else by any that follows no other.
    */
+  private static List<Upload> heirsOf(
+      LastLine last, List<LastLine> earlier, Map<String, Upload> files) {
+    if (files.get(last.file) instanceof Upload same) {
+      return List.of(same);
+    }
+    List<Upload> alike =
+        files.values().stream().filter(file -> files.size() == 1 || last.isLike(file)).toList();
+    return !alike.isEmpty()
+        ? alike
+        : files.entrySet().stream()
+            .filter(
+                file ->
+                    earlier.stream()
+                        .noneMatch(
+                            other ->
+                                other.file.equals(file.getKey()) || other.isLike(file.getValue())))
+            .map(Map.Entry::getValue)
+            .toList();
+  }
+
   private static boolean refuseIfLost(
-      Proposal write, String statement, Map<String, Upload> files, LoadNotes notes) {
-    String[] words = statement.replace(Provenance.ENDS_A_FILE, "").split("\t", -1);
-    if (words.length != KEY + 3) {
+      Proposal write, LastLine last, List<Upload> heirs, LoadNotes notes) {
+    List<String> line = last.line;
+    if (heirs.stream().anyMatch(last::isReachedBy)) {
       return false;
     }
-    List<String> line = Arrays.asList(words).subList(3, words.length);
-    Collection<Upload> heirs =
-        files.get(words[0]) instanceof Upload same ? List.of(same) : files.values();
     for (Upload file : heirs) {
       if (!file.end.isVouchedFor()
-          && (heirs.size() == 1 || file.end.start().isEmpty() || file.end.start().equals(words[1]))
-          && heirs.stream().noneMatch(each -> line.equals(each.lastLine()))
           && isLost(write, line, file.isSummed)
-          && mayBeCut(write, file, line, FileEnd.countIn(words[2]))) {
+          && mayBeCut(write, file, line)) {
         notes.needs("allow_removals");
         notes.problem(
             file.origin,
@@ -146,30 +186,25 @@ final class LostTailCheck implements GateCheck {
   }
 
   /**
-   * Not if it has all the last file's rows, of which the mapping now leaves one out. Nor if it is a
-   * revision that ends with a new line, or whose assembly still has the lost line's part.
+   * Not if it is a revision that ends with a new line or inside one, or whose assembly still has
+   * the lost line's part.
    */
-  private static boolean mayBeCut(Proposal write, Upload file, List<String> lost, long lastCount) {
-    if (file.lastLine() instanceof List<String> last && isNew(write, last)) {
-      return false;
-    }
-    long growth = file.end.count() - lastCount;
-    long newLines = countNewLines(write, file, Math.max(0, growth) + 1);
-    return growth < newLines && (newLines == 0 || !isStillInside(write, lost));
+  private static boolean mayBeCut(Proposal write, Upload file, List<String> lost) {
+    return file.end.rows().stream().noneMatch(row -> isNew(write, row))
+        && !(isStillInside(write, lost) && hasANewLine(write, file));
   }
 
-  private static long countNewLines(Proposal write, Upload file, long most) {
+  private static boolean hasANewLine(Proposal write, Upload file) {
     List<Section> sections = write.request.sections();
     String source = sections.get(file.origin.section()).source();
-    long count = 0;
-    for (RowCursor added = write.staged.added(BOM); count < most && added.next(); ) {
+    for (RowCursor added = write.staged.added(BOM); added.next(); ) {
       if (added.origin() instanceof Origin origin
           && sections.get(origin.section()).source().equals(source)
           && isNew(write, FileEnd.fieldsOf(added.row()))) {
-        count++;
+        return true;
       }
     }
-    return count;
+    return false;
   }
 
   private static boolean isNew(Proposal write, List<String> line) {

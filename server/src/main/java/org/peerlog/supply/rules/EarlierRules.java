@@ -21,12 +21,15 @@ import org.peerlog.client.StandardRules;
 import org.peerlog.datalog.language.Amendment;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.Rewrite;
+import org.peerlog.datalog.language.ast.Declaration;
+import org.peerlog.datalog.language.ast.Declaration.Column;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
 import org.peerlog.datalog.language.check.Use;
 import org.peerlog.datalog.language.error.InvalidException;
 import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.datalog.value.Type;
 
 /**
  * Has a peer with an earlier release's standard rules judge its parts by the present ones. Its own
@@ -35,7 +38,8 @@ import org.peerlog.datalog.memory.Fuel;
  * <p>Invariant: a revoked part never passes because its maker's standard rules are old. If the
  * member has edited a rule that has since been corrected, all its rules stay, and each part with a
  * revocation that no later certificate has lifted gets the status {@code revoked on …} too. If its
- * rules do not fit even that, each part with any revocation is a finding.
+ * rules do not fit even that, each part with any revocation is a finding. If its revocations can't
+ * be found, each of its parts is.
  */
 final class EarlierRules {
   /** Before the name of a relation that a peer's release lacks, which may be one of its own. */
@@ -43,6 +47,9 @@ final class EarlierRules {
 
   private static final String EVIDENCE = "evidence";
   private static final String CATALOGUE = "catalogue";
+
+  /** Its place in {@code revoked}. */
+  private static final int DAY = 2;
 
   /** A member may have added columns to its tables, which {@code ...} stands for. */
   private static final String CAUTIOUS_RULES =
@@ -109,7 +116,7 @@ final class EarlierRules {
   /**
    * @param shared those of the release's judging rules that a program has
    */
-  private record Match(Release release, UnaryOperator<String> names, Set<Rule> shared) {
+  private record Match(Release release, RenamedRelations names, Set<Rule> shared) {
     long distance() {
       return release.judging.size() - 2L * shared.size();
     }
@@ -147,6 +154,15 @@ final class EarlierRules {
         : program;
   }
 
+  /** Whether the relation has the present standard rules and modes, and is not private. */
+  static boolean isOfferedAsInThePresent(String name, Program program) {
+    Program present = RELEASES.getFirst();
+    return program.relation(name) instanceof Relation own
+        && !(own.export() instanceof Export.Private)
+        && own.modes().equals(requireNonNull(present.relation(name)).modes())
+        && shapesOf(name, program).equals(shapesOf(name, present));
+  }
+
   private static Set<Rule> shapesOf(String name, Program program) {
     return program.relation(name) instanceof Relation relation
         ? relation.rules().stream().map(Rewrite::shapeOf).collect(toSet())
@@ -166,17 +182,45 @@ final class EarlierRules {
     if (update.added().isEmpty() || 3 * nearest.shared.size() < nearest.release.judging.size()) {
       return written;
     }
-    UnaryOperator<String> names = nearest.names;
+    RenamedRelations names = nearest.names;
     if (nearest.shared.containsAll(update.dropped())
         && applied(withNames(update, names), written) instanceof Program updated) {
       return updated;
     }
-    int inRevoked = arityOf(names.apply("revoked"), written);
-    int inCertificate = arityOf(names.apply("certificate"), written);
-    return Stream.of(caution(Math.max(3, inRevoked), inCertificate), lastResort(inRevoked))
+    return safeguards(names, written).stream()
         .flatMap(each -> Stream.ofNullable(applied(withNames(each, names), written)))
         .findFirst()
         .orElse(written);
+  }
+
+  /** From the one that fails the fewest sound parts to the one that fails them all. */
+  private static List<Amendment> safeguards(RenamedRelations names, Program written) {
+    List<Amendment> all = new ArrayList<>();
+    if (written.relation(names.apply("revoked")) instanceof Relation revoked) {
+      List<Column> columns =
+          revoked.declaration() instanceof Declaration declared ? declared.columns() : List.of();
+      int part =
+          names.isFollowed("revoked")
+              ? 0
+              : columns.stream().map(Column::name).toList().indexOf("part");
+      if (part == 0
+          && revoked.arity() > DAY
+          && (columns.isEmpty() || columns.get(DAY).type() == Type.DATE)) {
+        all.add(caution(revoked.arity(), arityOf(names.apply("certificate"), written)));
+      }
+      if (part >= 0) {
+        String atom =
+            "revoked(%sP%s)"
+                .formatted("_, ".repeat(part), ", _".repeat(revoked.arity() - part - 1));
+        all.add(
+            findingIf(
+                atom,
+                "revoked, under outdated standard rules",
+                "revoked(0%s).".formatted(", 0".repeat(revoked.arity() - 1))));
+      }
+    }
+    all.add(findingIf("P = P", "its maker's outdated standard rules may hide a revocation", ""));
+    return all;
   }
 
   private static Amendment withNames(Amendment amendment, UnaryOperator<String> names) {
@@ -217,17 +261,20 @@ final class EarlierRules {
     return new Amendment(Set.of(), List.of(helper(lifted.name(), lifted)), added);
   }
 
-  /** Needs only the table. Its row is a revocation to a waiver, whatever its status says. */
-  private static Amendment lastResort(int inRevoked) {
-    int more = Math.max(0, inRevoked - 1);
+  /**
+   * Its row is a revocation to a waiver, whatever its status says.
+   *
+   * @param stubs facts for the relations that the body reads, so that it can be parsed
+   */
+  private static Amendment findingIf(String body, String status, String stubs) {
     Program rules =
         Program.parseAsWritten(
             """
-            evidence(P, "revoked, under outdated standard rules", unknown, 0, "", revoked, 0001-01-01) :-
-                revoked(P%s).
-            revoked(part%s).
+            .mode evidence(+, ?, ?, ?, ?, ?, ?).
+            evidence(P, "%s", unknown, 0, "", revoked, 0001-01-01) :- %s.
+            %s
             """
-                .formatted(", _".repeat(more), ", 0".repeat(more)));
+                .formatted(status, body, stubs));
     return new Amendment(Set.of(), List.of(), requireNonNull(rules.relation(EVIDENCE)).rules());
   }
 

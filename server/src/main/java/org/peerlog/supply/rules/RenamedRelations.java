@@ -15,10 +15,11 @@ import org.peerlog.datalog.language.Rewrite;
 import org.peerlog.datalog.language.ast.Literal.Atom;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.language.ast.Rule;
+import org.peerlog.datalog.language.ast.Term;
 
 /**
  * Finds what a member's program calls a release's relations. It goes down from one relation, and
- * pairs the rules that differ in nothing but names.
+ * pairs the rules that differ in nothing but names, and in columns at the end that they ignore.
  *
  * <p>Invariant: a relation keeps its name if any such rule still has it in its place, or if none
  * has another.
@@ -66,6 +67,11 @@ final class RenamedRelations implements UnaryOperator<String> {
         : Collections.max(found, comparingInt(each -> Collections.frequency(found, each)));
   }
 
+  /** Whether some rule uses that relation of the release's as the release does. */
+  boolean isFollowed(String name) {
+    return inPlaceOf.containsKey(name);
+  }
+
   static Rule renamed(Rule rule, UnaryOperator<String> names) {
     UnaryOperator<Atom> atoms =
         atom -> new Atom(names.apply(atom.relation()), atom.peer(), atom.arguments(), atom.span());
@@ -81,7 +87,19 @@ final class RenamedRelations implements UnaryOperator<String> {
             names.add(name);
             return "";
           };
-      return new Outline(renamed(Rewrite.shapeOf(rule), erasing), names);
+      Rule narrow =
+          new Rewrite(UnaryOperator.identity(), Outline::withoutIgnoredEnd, List.of()).of(rule);
+      return new Outline(renamed(Rewrite.shapeOf(narrow), erasing), names);
+    }
+
+    private static Atom withoutIgnoredEnd(Atom atom) {
+      List<Term> kept = new ArrayList<>(atom.arguments());
+      while (!kept.isEmpty()
+          && kept.getLast() instanceof Term.Variable last
+          && last.isAnonymous()) {
+        kept.removeLast();
+      }
+      return new Atom(atom.relation(), atom.peer(), kept, atom.span());
     }
 
     int namesSharedWith(Outline other) {

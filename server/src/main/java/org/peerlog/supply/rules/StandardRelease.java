@@ -1,13 +1,22 @@
 package org.peerlog.supply.rules;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.peerlog.datalog.language.Program;
+import org.peerlog.datalog.language.Rewrite;
 import org.peerlog.datalog.language.ast.Declaration;
 import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Index;
+import org.peerlog.datalog.language.ast.Literal.Atom;
 import org.peerlog.datalog.language.ast.Relation;
 
 /** Tells from a program's relations whether it is built on the standard rules, and on which. */
@@ -45,6 +54,45 @@ public final class StandardRelease {
               && shown.rules().size() == 1
               && DatedRules.isStandard(shown.rules().getFirst()));
     }
+  }
+
+  /**
+   * Whether {@code bom} or {@code outside} rests on another peer, and a query can find a part's
+   * suppliers in {@code outside} by the standard {@code uses} and {@code component}.
+   */
+  public static boolean showsSuppliersThatRestOnOthers(Program program) {
+    return program.attachment(RemoteSuppliers.class, RemoteSuppliers::new).isSo;
+  }
+
+  private record RemoteSuppliers(boolean isSo) {
+    RemoteSuppliers(Program program) {
+      this(
+          asksOthers(program, List.of("bom", "outside"))
+              && Stream.of("uses", "component")
+                  .allMatch(name -> EarlierRules.isOfferedAsInThePresent(name, program)));
+    }
+  }
+
+  private static boolean asksOthers(Program program, List<String> names) {
+    Set<String> seen = new HashSet<>();
+    List<Atom> atoms = new ArrayList<>();
+    UnaryOperator<Atom> noting =
+        atom -> {
+          atoms.add(atom);
+          return atom;
+        };
+    var reader = new Rewrite(UnaryOperator.identity(), noting, List.of());
+    for (Deque<String> next = new ArrayDeque<>(names); next.poll() instanceof String name; ) {
+      if (seen.add(name) && program.relation(name) instanceof Relation relation) {
+        relation.rules().stream().filter(rule -> !rule.body().isEmpty()).forEach(reader::of);
+        if (atoms.stream().anyMatch(atom -> atom.peer() != null)) {
+          return true;
+        }
+        atoms.forEach(atom -> next.add(atom.relation()));
+        atoms.clear();
+      }
+    }
+    return false;
   }
 
   /** Releases before 0.4.0 lack this table, and the others that only the node writes. */

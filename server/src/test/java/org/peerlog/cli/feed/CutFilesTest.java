@@ -98,6 +98,9 @@ class CutFilesTest {
         .run("sync", "--allow-removals")
         .expect(0);
     assertThat(acme.file("bom.csv", start).map(map).refusal("sync")).contains("of HINGE in FLAP");
+    String firstUse = start.substring(0, start.indexOf("0,FLAP"));
+    assertThat(acme.file("bom.csv", firstUse).map(map).refusal("sync"))
+        .contains("may have been cut short");
   }
 
   @ParameterizedTest
@@ -112,6 +115,52 @@ class CutFilesTest {
       })
   void anOrdinaryChangeNeedsNoFlag(String lines) throws IOException {
     acme.file("bom.csv", BOM + lines).run("sync").expect(0);
+  }
+
+  /**
+   * Each night some lines are replaced, deleted or ended, and one may gain an ended twin. The last
+   * line stays in the file, though it may end too.
+   */
+  @Test
+  void aFileIsWholeJustIfItReachesTheLastOnesLastRow() throws IOException {
+    var random = new Random(2);
+    List<String> old = WHOLE.lines().skip(1).toList();
+    dated(String.join(",\n", old) + ",\n").run("sync").expect(0);
+    for (int night = 0; night < 16; night++) {
+      String start = START.replace("\n", ",\n");
+      start += List.of("", "DOOR,BOLT,rivet-co,1,\n").get(random.nextInt(2));
+      start += "DOOR,CAP,rivet-co,1,2020-01-01\n";
+      start += "DOOR,LATCH,rivet-co,1,2020-01-01\n".repeat(random.nextInt(2));
+      start += "DOOR,LATCH,rivet-co,2,\n".repeat(random.nextInt(2));
+      String whole = start + PIN.strip() + (random.nextBoolean() ? ",\n" : ",2020-01-01\n");
+      whole += "DOOR,TAG,rivet-co,1,2020-01-01\n".repeat(random.nextInt(2));
+      whole = "DOOR,SEAL,rivet-co,1,\n" + whole;
+      assertThat(dated(whole).run("sync", "--dry-run").code()).as(whole).isEqualTo(0);
+      String cut = start.replace("DOOR,BOLT,rivet-co,1,\n", "");
+      assertThat(dated(cut).run("sync", "--dry-run").code()).as(cut).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void anEndedRowOfTheLastLineDoesNotStandForIt() throws IOException {
+    String start = (START + LATCH).replace("\n", ",\n") + "DOOR,PIN,rivet-co,60,2020-01-01\n";
+    dated(start + "DOOR,PIN,rivet-co,120,\n").run("sync").expect(0);
+    assertThat(dated(start).refusal("sync")).contains("of PIN in DOOR");
+  }
+
+  private Workshop dated(String lines) throws IOException {
+    return acme.file("bom.csv", BOM.strip() + ",to\n" + lines).map("bom.columns.valid_to = to");
+  }
+
+  @Test
+  void theLastSubAssemblyMayBeSwappedForOneThatIsUsedElsewhere() throws IOException {
+    String map = "bom { columns.level = Level, repeated = sum }";
+    String hinge = "1,HINGE,acme,2\n2,00417,acme,4\n";
+    String lock = "1,LOCK,acme,1\n2,PIN,rivet-co,1\n";
+    String start = "Level,part,supplier,quantity\n0,DOOR,,\n" + hinge + lock + "0,FLAP,,\n";
+    acme.file("part.csv", Workshop.PARTS + "FLAP\nLOCK\n").run("sync").expect(0);
+    acme.file("bom.csv", start + hinge).map(map).run("sync", "--allow-removals").expect(0);
+    acme.file("bom.csv", start + lock).map(map).run("sync").expect(0);
   }
 
   @Test

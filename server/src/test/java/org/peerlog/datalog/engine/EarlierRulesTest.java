@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.client.StandardRules;
@@ -88,6 +89,33 @@ class EarlierRulesTest {
     String maker = OF_0_3_0.replaceAll("\\bbasis\\(([P+]),", "basis($1, $1,") + PIN;
     assertThat(reasonsOfPin(maker)).isEmpty();
     assertThat(reasonsOfPin(maker + REVOKED)).contains("revoked");
+  }
+
+  /** Where the table can't be followed, even the sound part is a finding. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          withdrawal($1, $2, $3, #) | true
+          withdrawal($1, #, $2, $3) | true
+          revoked($1, #, $2, $3)    | true
+          revoked(#, $1, $2, $3)    | true
+          revoked($2, $1, $3)       | true
+          withdrawal(#, $1, $2, $3) | false
+          """)
+  void aRevokedPartFailsWhateverHasBecomeOfItsTable(String atom, boolean isFollowed) {
+    String revoked = "\\brevoked\\(([^,()]+), ([^,()]+), ([^,()]+)\\)";
+    String maker =
+        OF_0_3_0
+                .replaceAll(
+                    "\\.decl " + revoked,
+                    ".decl " + atom.replace("#", "why: text").replace("(", " ("))
+                .replaceAll(revoked, atom.replace("#", "_"))
+            + PIN;
+    String fact = REVOKED.replaceAll(revoked, atom.replace("#", "cracks"));
+    assertThat(reasonsOfPin(maker + fact)).contains("revoked");
+    assertThat(reasonsOfPin(maker).isEmpty()).isEqualTo(isFollowed);
   }
 
   private static String drawPart(SplittableRandom random) {

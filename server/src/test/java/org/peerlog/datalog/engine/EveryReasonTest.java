@@ -16,6 +16,8 @@ import org.peerlog.KnownBug;
 /** No reason hides another from a waiver. Today is 2027-01-04. */
 class EveryReasonTest {
   private static final String DOOR = assembly("door", "pin", "b");
+  private static final String UNLESS_LISTED =
+      "bom(wing, pump, b, 1). outside(S) :- bom(_, _, S, _), S != self, not listed@c(S).";
   private static final String SPARE =
       """
       outside("Alder"). bom(wing, pump, "Alder", 1). raw(pump). product(pump).
@@ -87,6 +89,44 @@ class EveryReasonTest {
       assertThat(forms.ask("products").columns(0, 1))
           .containsExactly(hasJoined ? "pump|fail" : "pump|pass");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          bom(wing, pump, b, 1). outside(S) :- listed@c(S).                      | finding
+          outside(b). bom(wing, pump, S, 1) :- listed@c(S).                      | finding
+          bom(wing, pump, birch, 1). outside(birch). outside(S) :- listed@c(S).  | accepted
+          bom(wing, pump, S, 1) :- listed@c(S).                                  | accepted
+          """)
+  void aSparesSuppliersMayRestOnAnotherPeer(String rules, String result) {
+    Forms forms = spareWith(rules);
+    assertThat(forms.ask("upstream", "part", "pump").columns(6)).containsExactly(result);
+    assertThat(forms.ask("expiring", "part", "pump", "days", "9").rows().isEmpty())
+        .isEqualTo(result.equals("accepted"));
+    assertThat(forms.ask("products").columns(0, 1))
+        .containsExactly(result.equals("accepted") ? "pump|pass" : "pump|fail");
+  }
+
+  @Test
+  void aMemberThatAnotherPeerKeepsOutOfOutsideIsNotSaidToBeInIt() {
+    assertThat(spareWith(UNLESS_LISTED).ask("upstream", "part", "pump").columns(6))
+        .containsExactly("accepted");
+  }
+
+  @Test
+  void aSpareWhoseSuppliersCannotBeToldSaysSoAndDoesNotPass() {
+    Forms forms = spareWith(UNLESS_LISTED + "uses(nut, a, wing).");
+    Forms.Result audit = forms.ask("upstream", "part", "pump");
+    assertThat(audit.columns(6)).containsExactly("finding");
+    assertThat(audit.dataOf("pump").getFirst()).startsWith("unknown_contents|");
+  }
+
+  private static Forms spareWith(String rules) {
+    return new Forms(
+        RULES + made("wing") + SPARE + rules, RULES + raw("pump"), ".export listed. listed(b).");
   }
 
   @Test

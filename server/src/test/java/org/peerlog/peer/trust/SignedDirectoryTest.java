@@ -34,6 +34,15 @@ class SignedDirectoryTest {
         .hasMessageContaining("from 0 to 65535");
   }
 
+  @Test
+  void membersThatHaveLeftStillCountAsAdmitted() {
+    var members =
+        SignedDirectory.verify(signed("2", "0", "3 5"), authority.certificate()).directory();
+    assertThat(members.admitted()).isEqualTo(5);
+    assertThat(members.without(_ -> true).admitted()).isEqualTo(5);
+    assertThat(members.withAdmitted(3).admitted()).isEqualTo(3);
+  }
+
   private String signed(String node, String peer, String next) {
     String body =
         """

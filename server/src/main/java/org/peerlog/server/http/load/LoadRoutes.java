@@ -148,7 +148,7 @@ public final class LoadRoutes {
                 FileEnd.of(
                     first,
                     Stream.ofNullable(last),
-                    staging.rows(),
+                    List.of(),
                     csv.lacksLineEnd(),
                     /* isVouchedFor= */ false);
             staging.begin(new Section(name, mode, Map.of(), "", end.asOptions()));

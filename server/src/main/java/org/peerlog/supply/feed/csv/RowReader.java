@@ -191,6 +191,11 @@ final class RowReader {
     return count.rows();
   }
 
+  /** False if no row {@link #isLeftOut}. */
+  boolean mayLeaveOut() {
+    return !filters.isEmpty() || validity.hasDays();
+  }
+
   int line() {
     return csv.line();
   }

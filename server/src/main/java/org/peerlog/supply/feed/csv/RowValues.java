@@ -3,6 +3,7 @@ package org.peerlog.supply.feed.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -49,6 +50,15 @@ final class RowValues {
   /** Whether the file has one of the relation's columns. */
   boolean has(int column) {
     return places[column] >= 0;
+  }
+
+  /** Of the fields of those columns, which need not be valid. A column may be -1. */
+  int hashAsWritten(int... some) {
+    int hash = 0;
+    for (int column : some) {
+      hash = HashCommon.mix(hash) + (column < 0 ? 0 : csv.text(places[column]).hashCode());
+    }
+    return hash;
   }
 
   /** What the file calls one of the relation's columns. */

@@ -84,6 +84,9 @@ final class SheetReader {
   /** See {@link SectionOptions#LEFT_OUT_DECLARATIONS}. */
   private final Set<String> leftOutDeclarations = new TreeSet<>();
 
+  /** Null unless it is a file of bills. */
+  private final @Nullable RowMarks marks;
+
   private Value @Nullable [] firstRow;
   private boolean hasProductLine;
   private BigDecimal productsBase = BigDecimal.ONE;
@@ -116,6 +119,8 @@ final class SheetReader {
     this.quantity = names.indexOf("quantity");
     this.placesParts =
         (assembly >= 0 && supplier >= 0) || List.of("part", "product").contains(sheet.relation());
+    this.marks =
+        sheet.relation().equals("bom") ? new RowMarks(bills != null || reader.mayLeaveOut()) : null;
     this.sink = new UnitSections(output, sheet, options, divisors);
   }
 
@@ -127,6 +132,9 @@ final class SheetReader {
       bills.startFile(sheet.input().name(), sink);
     }
     while (reader.next()) {
+      if (marks != null) {
+        marks.noteRead(values.hashAsWritten(assembly, part, supplier));
+      }
       try {
         if (bills == null) {
           readFlat(coming);
@@ -159,7 +167,7 @@ final class SheetReader {
           FileEnd.of(
               firstRow,
               lastRows.values().stream(),
-              reader.rows(),
+              marks == null ? List.of() : marks.fromLastLine(),
               reader.lacksLineEnd(),
               isVouchedFor));
     }
@@ -196,6 +204,9 @@ final class SheetReader {
 
   private void notePlace(int depth, Value[] row) {
     firstRow = firstRow == null ? row : firstRow;
+    if (marks != null) {
+      marks.noteTaken();
+    }
     lastRows.put(depth, row);
     while (lastRows.lastKey() > depth) {
       lastRows.pollLastEntry();

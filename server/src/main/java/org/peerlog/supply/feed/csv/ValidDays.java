@@ -42,6 +42,10 @@ final class ValidDays {
     bounds.add(new Bound(place, role));
   }
 
+  boolean hasDays() {
+    return !bounds.isEmpty();
+  }
+
   /** Why the current row is not valid today; null if it is. */
   @Nullable String whyInvalid() {
     for (Bound bound : bounds) {
