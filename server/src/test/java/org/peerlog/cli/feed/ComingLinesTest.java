@@ -72,7 +72,7 @@ class ComingLinesTest {
     String mapping = "bom.columns.valid_from = From";
     assertThat(acme.file("bom.csv", bill).map(mapping).refusal("sync")).contains("is bought from");
     acme.file("bom.csv", bill + "DOOR,LATCH,acme,1,2090-01-01\n").map(mapping);
-    acme.run("sync").expect(0);
+    acme.run("sync", "--allow-removals").expect(0);
   }
 
   private List<String> notedWith(String lines) throws IOException {

@@ -146,7 +146,7 @@ class MappingFileTest {
     acme.file("product.csv", "id\nDOOR\nLATCH\n").file("bom.csv", bill).map(INDENTED);
     assertThat(acme.refusal("sync")).contains("bom.csv:4:", "skip_inside_members_parts");
     acme.file("bom.csv", bill).map(INDENTED + "bom.skip_inside_members_parts = true");
-    acme.run("sync").expect(0);
+    acme.run("sync", "--allow-removals").expect(0);
     assertThat(acme.bill()).containsExactly("DOOR,LATCH,rivet-co,1");
   }
 
