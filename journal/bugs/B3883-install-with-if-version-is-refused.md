@@ -2,7 +2,7 @@
 
 - Status: mended
 - Promises: P303, P8
-- Tests: TraceEdgesTest
+- Tests: TraceEdgesTest, forms/install_with_if_version_is_refused.py
 
 ## How it showed
 
