@@ -1,11 +1,8 @@
 # B3880: a reseller's second source clears its customers' traced lots
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: forms/resellers_second_source_clears_a_traced_lot.py
-- Kind: false-pass
-- Symptom: Your supplier sells on a member's part, and lists it only in `raw`. Once it also buys that number from a non-member, the member's notices no longer reach your lots, even those that you trace.
-- Workaround: The supplier lists the part in `product`, or ships it.
+- Tests: TraceEdgesTest, forms/resellers_second_source_clears_a_traced_lot.py
 
 ## How it showed
 
@@ -15,6 +12,10 @@ An independent test found it at 4bd7d987. It shows at 7c108c5d too. A lot that w
 
 `form__offers(P) :- raw(P), not form__non_member(P, _)` turns false, and `form__seller` with it. `FormerSellers.mayBeMade` looks only at new assemblies and at lines from the peer itself, so no seller is kept. If the line is replaced, the seller is kept, but with no row ` offered`, so `form__has_offered` is false.
 
-## A possible fix
+## How it was mended
 
-Have `mayBeMade` give each part of an added line from a non-member, and of an added `lot_input` or `outside` row. That keeps earlier lots. docs/recalls.md promises later ones too, while the member still supplies the part.
+`FormerSellers` now looks at every part whose sellers a write of facts can end: one with a new line or input from a non-member, one whose supplier joins `outside`, and one that leaves `raw`, `product` or `shipment`.
+It saves the seller and the row ` offered`. A raw part with that row stays on offer beside a non-member, so later lots keep the member too while it supplies the part.
+
+It costs two local queries for each such part that is listed and bought from a member. A non-member's part of that number may now get the member's notices at this peer, and readers of the part go on learning that member's name.
+`aResoldLotKeepsItsSellerBesideANonMember` failed in all four ways without the fix. A part that had both sources from the start is [B3824](B3824-raw-part-with-two-sources-has-no-seller.md).

@@ -1,11 +1,8 @@
 # B3881: a derived line is not kept if its rule computes the assembly's number
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: forms/line_of_a_computed_assembly_is_not_kept.py
-- Kind: false-pass
-- Symptom: If your own rule for `bom` computes the assembly's number, as with `upper`, and the assembly has no stored line, a line that leaves its bill no longer counts for your shipped lots.
-- Workaround: Store the numbers as they are used, or record each lot's inputs.
+- Tests: TraceEdgesTest, forms/line_of_a_computed_assembly_is_not_kept.py
 
 ## How it showed
 
@@ -15,6 +12,9 @@ An independent test found it at 4bd7d987. It shows at 7c108c5d too. With `bom(A,
 
 `DerivedLines.listAssemblies` takes assemblies only from input columns that the rule passes on unchanged, from stored `bom`, and from the rules' texts. This one is in none, though `part`, `product` and `shipment` all have it.
 
-## A possible fix
+## How it was mended
 
-Where an input has `ANY_PART`, also list the parts in `part`, `product`, `shipment` and `lot_input`, or list `bom` itself if its modes allow.
+`AuditInputs` notes whether a rule for lines takes its assembly from none of the peer's relations. Then `DerivedLines` also asks about each part in `part`, `product`, `raw`, `shipment`, `lot_input` and the stored `bom`. An assembly that is in none of those is still missed.
+
+Other peers pay nothing. One with such a rule pays a local query for each of its parts, at each write that may take a line away. With `A = upper(X)`, each of those scans the rule's table, as each visit of an audit does.
+`aLineOfAComputedAssemblyStaysInEarlierLots` failed for both rules without the fix.

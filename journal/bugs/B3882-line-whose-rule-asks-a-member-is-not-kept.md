@@ -1,11 +1,8 @@
 # B3882: a derived line is not kept if its rule asks another member
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: forms/line_whose_rule_asks_a_member_is_not_kept.py
-- Kind: false-pass
-- Symptom: If your own rule for `bom` also asks another member, a line that you take from your own table no longer counts for your shipped lots. Nothing warns of it.
-- Workaround: Record each lot's inputs.
+- Tests: TraceEdgesTest, forms/line_whose_rule_asks_a_member_is_not_kept.py
 
 ## How it showed
 
@@ -15,6 +12,11 @@ An independent test found it at 4bd7d987. It shows at 7c108c5d too. With `bom(A,
 
 `LocalQueries` takes a call to another peer to have no answers, and says so in `asksOthers`. `DerivedLines.linesOf` ignores that, so the line was never there.
 
-## A possible fix
+## How it was mended
 
-Leave such calls out of the rules for the lines before the write, since a line too many only adds findings. Or refuse a removal from that table without `allow_withdrawals`.
+A write still asks no other peer. `DerivedLines` compares the lines a second time, and takes each test at another member to hold if it can add lines, which `RemoteConditions` reads off the rules. After the write only the same calls hold, so a line whose test changes is kept too.
+A line that the other member never allowed may be kept, which only adds findings. A peer with such a rule pays twice the local queries.
+
+A refusal was the other choice. It would have stopped the member's nightly loads, and kept nothing once they were forced.
+`aLineWhoseRuleTestsAMemberStaysInEarlierLots` and `aLineStaysInEarlierLotsWhenItsRuleComesToTestSomethingElse` failed without the fix.
+A rule that takes values from the other member, as `design@eng(A, P, S)` does, is not mended: that is [B3823](B3823-line-that-is-taken-from-a-member-is-not-kept.md).

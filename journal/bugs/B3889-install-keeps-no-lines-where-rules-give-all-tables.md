@@ -1,11 +1,8 @@
 # B3889: new rules clear shipped lots at a peer whose rules give all its standard tables
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: forms/install_keeps_no_lines_where_rules_give_all_tables.py
-- Kind: false-pass
-- Symptom: If your rules give `part`, `bom` and `shipment` from tables of your own, and you store no row in the standard ones, a line that new rules take away no longer counts for your shipped lots, or for your customers' traced ones.
-- Workaround: Store one row in `part`.
+- Tests: TraceEdgesTest, forms/install_keeps_no_lines_where_rules_give_all_tables.py
 
 ## How it showed
 
@@ -15,6 +12,8 @@ An independent test found it at 4bd7d987. It shows at 7c108c5d too. The install 
 
 `BillHistory.check` returns at an install if `isEmpty(write.after)`, which looks only for stored rows.
 
-## A possible fix
+## How it was mended
 
-Take a peer for empty only if those tables have no rules either, or if no table that they read has a row.
+An install compares the lines whenever the old rules give any of those tables. The same mistake made such a peer forget all its lost lines when its last stored part was removed. It now counts as emptied only if the tables that those rules read are empty too.
+
+It costs such a peer the comparison that others already made. `aPeerWhoseRulesGiveAllItsTablesIsNotEmpty` failed in both ways without the fix.

@@ -1,11 +1,8 @@
 # B3890: a reseller that retires a part, and later makes it, clears its customers' traced lots
 
-- Status: open
+- Status: mended
 - Promises: P244
-- Tests: forms/reseller_retires_a_part_and_then_makes_it.py
-- Kind: false-pass
-- Symptom: If your supplier stops buying and listing a part that it sold on, and in a later write makes that number itself, the first maker's notices no longer reach the lots that you trace. The same happens if a rule of its own gives it a line of that part from itself.
-- Workaround: The supplier keeps the part in `product`, or lists its lots in `shipment`.
+- Tests: TraceEdgesTest, forms/reseller_retires_a_part_and_then_makes_it.py
 
 ## How it showed
 
@@ -16,6 +13,8 @@ An independent test found it at 4bd7d987. It shows at 7c108c5d too. The lot is `
 `keepSeller` saves the row ` bought`, but only `keepFormerSellers` saves ` offered`. So `form__has_offered` rests on the present lists, and the second write has no line left by which to find a seller.
 For rules, `FormerSellers.mayBeMade` lists `product` and `shipment`, and not `raw`.
 
-## A possible fix
+## How it was mended
 
-Save ` offered` in `keepSeller` whenever the peer offered the part before the write. That mends the replaced line of B3880 too. Add `raw` to that list.
+When a line leaves, `BillHistory` saves ` offered` if the peer was selling that member's lots on. If the listing goes first, `FormerSellers` saves both rows then. Under rules for `bom`, it looks at `raw` too.
+
+It costs a local query and a row for each lost line of a listed part from a member. `aResoldLotKeepsItsSellerWhenThePartIsRetiredAndThenMade`, in both orders, and `aResoldLotKeepsItsSellerWhenARuleSaysThatThePeerMakesIt` failed without the fix.

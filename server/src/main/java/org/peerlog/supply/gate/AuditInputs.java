@@ -49,6 +49,8 @@ final class AuditInputs {
   private final List<Input> ofDerivedLines;
   private final Set<Value> namedByRulesForLines = new LinkedHashSet<>();
   private final boolean derivesLinesFromBills;
+  private final boolean computesAssemblies;
+  private final List<String> ofParts;
   private final Set<String> ofAudits = new HashSet<>();
   private final boolean asksOthers;
 
@@ -72,6 +74,31 @@ final class AuditInputs {
     var noting = new Rewrite(this::noteName, UnaryOperator.identity(), List.of());
     ofLines.forEach(input -> rulesOf(input.relation).forEach(noting::of));
     derivesLinesFromBills = !ofLines.isEmpty() && ownRulesReadBills();
+    computesAssemblies = ofLines.stream().anyMatch(this::mayBeComputed);
+    ofParts =
+        reach(BillHistory.OF_PARTS.stream().map(table -> new Input(table, 0)).toList())
+            .inputs
+            .stream()
+            .filter(this::isStored)
+            .map(Input::relation)
+            .distinct()
+            .toList();
+  }
+
+  /** Whether a rule gives that column a value that it takes from none of this peer's relations. */
+  private boolean mayBeComputed(Input input) {
+    return input.column != ANY_PART
+        && rulesOf(input.relation).stream()
+            .anyMatch(
+                rule ->
+                    rule.head().arguments().get(input.column) instanceof Term.Variable value
+                        && rule.body().stream().noneMatch(literal -> gives(literal, value)));
+  }
+
+  private static boolean gives(Literal literal, Term.Variable value) {
+    return literal instanceof Literal.Atom atom
+        && atom.peer() == null
+        && columnOf(value, atom) != ANY_PART;
   }
 
   private Term noteName(Term term) {
@@ -114,6 +141,16 @@ final class AuditInputs {
   /** Whether a rule of the member's may give a line to an assembly that only {@code bom} names. */
   boolean derivesLinesFromBills() {
     return derivesLinesFromBills;
+  }
+
+  /** Whether an assembly may have lines although none of their inputs has its number. */
+  boolean computesAssemblies() {
+    return computesAssemblies;
+  }
+
+  /** The tables of parts, bills and lots, and those that the member's rules for them read. */
+  List<String> ofParts() {
+    return ofParts;
   }
 
   boolean givesLines(String relation) {

@@ -3,6 +3,7 @@ package org.peerlog.supply.gate;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.supply.gate.StandardTables.BOM;
 import static org.peerlog.supply.gate.StandardTables.LOT_INPUT;
+import static org.peerlog.supply.gate.StandardTables.PRODUCT;
 import static org.peerlog.supply.gate.StandardTables.RAW;
 import static org.peerlog.supply.gate.StandardTables.SHIPMENT;
 import static org.peerlog.supply.rules.TraceRules.CHANGE;
@@ -43,7 +44,7 @@ import org.peerlog.supply.rules.TraceRules;
  * part             " left"      a supplier whose line of this part has left: see {@link LostLines}
  * part             " known"     "": it had a bill or was raw when it left one
  * part             " bought"    a change, and a member whose lots of it were sold on until then
- * part             " offered"   "": the peer offered it until it came to make it
+ * part             " offered"   "": the peer offered it while it had such a member
  * part             " lot KEY"   the first change that the lot has seen: see {@link LotMarks}
  * </pre>
  *
@@ -65,8 +66,8 @@ final class BillHistory implements GateCheck {
   private static final Value OFFERED = Value.of(" offered");
   private static final Value BOUGHT = Value.of(" bought");
 
-  /** A peer with no row in any of these has been emptied. */
-  private static final List<String> OF_PARTS = List.of(BOM, "part", RAW, LOT_INPUT, SHIPMENT);
+  /** A peer with no row in any of these, or in what their rules read, has been emptied. */
+  static final List<String> OF_PARTS = List.of(BOM, "part", RAW, LOT_INPUT, SHIPMENT);
 
   @Override
   public List<String> tables() {
@@ -85,7 +86,9 @@ final class BillHistory implements GateCheck {
       forgetAll(write);
       return;
     }
-    if (write.changesRules() ? isEmpty(write.after) : !(changesLines || changesLots)) {
+    if (write.changesRules()
+        ? isEmpty(write.after) && OF_PARTS.stream().noneMatch(write.before::hasRules)
+        : !(changesLines || FormerSellers.mayFollow(write))) {
       return;
     }
     Value next = first(write, PEER, NEXT);
@@ -95,8 +98,7 @@ final class BillHistory implements GateCheck {
     }
     long number = next == null ? 1 : Long.parseLong(next.toString().substring(CHANGE.length()));
     boolean losesLines = changesLines && keepLostLines(write, change(number));
-    boolean losesSellers =
-        (changesLines || write.changesRules()) && keepFormerSellers(write, change(number));
+    boolean losesSellers = keepFormerSellers(write, change(number));
     if (losesLines || losesSellers) {
       write.history.remove(KEPT, PEER, NEXT, change(number));
       write.history.add(KEPT, PEER, NEXT, change(number + 1));
@@ -107,7 +109,7 @@ final class BillHistory implements GateCheck {
   }
 
   private static boolean isEmpty(PeerState peer) {
-    return OF_PARTS.stream().noneMatch(peer::hasRows);
+    return AuditInputs.of(peer.rules()).ofParts().stream().noneMatch(peer::hasRows);
   }
 
   private static NavigableMap<String, Value> firstChangeOfEachDay(Proposal write) {
@@ -179,7 +181,10 @@ final class BillHistory implements GateCheck {
   private static void keepSources(Proposal write, RowCursor lost, Value change) {
     RowCursor raw = write.before.all(RAW);
     RowCursor bills = write.before.all(BOM);
+    RowCursor products = write.before.all(PRODUCT);
+    RowCursor shipments = write.before.all(SHIPMENT);
     Value[] last = {};
+    boolean wasListed = false;
     boolean isOwn = false;
     boolean wasKnown = false;
     while (lost.next()) {
@@ -188,13 +193,21 @@ final class BillHistory implements GateCheck {
       Value supplier = line[1];
       boolean isNewPart = last.length == 0 || !last[0].equals(part);
       if (isNewPart) {
-        wasKnown = had(write.before, RAW, raw, lost) || had(write.before, BOM, bills, lost);
+        boolean wasRaw = had(write.before, RAW, raw, lost);
+        wasKnown = wasRaw || had(write.before, BOM, bills, lost);
+        wasListed =
+            wasRaw
+                || had(write.before, PRODUCT, products, lost)
+                || had(write.before, SHIPMENT, shipments, lost);
       }
       if (isNewPart || !last[1].equals(supplier)) {
         isOwn = isOwn(write, supplier);
         write.history.add(KEPT, part, LEFT, supplier);
         if (!isOwn && !(wasKnown && write.before.has(BOM, part))) {
           keepSeller(write, part, supplier, change);
+          if (wasListed && FormerSellers.sellersOf(write.before, part).contains(supplier)) {
+            write.history.add(KEPT, part, OFFERED, PEER);
+          }
         } else if (isOwn && wasKnown) {
           write.history.add(KEPT, part, KNOWN, PEER);
         }
@@ -223,7 +236,7 @@ final class BillHistory implements GateCheck {
     }
   }
 
-  /** Those of the parts that the peer comes to make. Returns whether there were any. */
+  /** Those that it loses in other ways than with their lines. Returns whether there were any. */
   private static boolean keepFormerSellers(Proposal write, Value change) {
     long before = write.history.count();
     FormerSellers.forEach(

@@ -1,16 +1,22 @@
 package org.peerlog.supply.gate;
 
 import static org.peerlog.supply.gate.StandardTables.BOM;
+import static org.peerlog.supply.gate.StandardTables.LOT_INPUT;
 import static org.peerlog.supply.gate.StandardTables.OUTSIDE;
+import static org.peerlog.supply.gate.StandardTables.PRODUCT;
+import static org.peerlog.supply.gate.StandardTables.RAW;
+import static org.peerlog.supply.gate.StandardTables.SHIPMENT;
 
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.memory.Fuel;
+import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.RowSorter;
@@ -20,6 +26,9 @@ import org.peerlog.supply.rules.TraceRules;
 /**
  * The lines that a member's own rules give its bills before a write, as (assembly, part, supplier).
  * Under the standard rules it reads nothing.
+ *
+ * <p>A write asks no other peer. So where the rules test one, a line counts if they give it when
+ * all such tests fail, or when those that favour it hold. A line too many only adds findings.
  */
 final class DerivedLines {
   private final Proposal write;
@@ -95,13 +104,35 @@ final class DerivedLines {
     }
     for (RowCursor rows = assemblies.sorted(); rows.next(); ) {
       if (!rows.isRepeat()) {
-        Set<List<Value>> lines = derivedLinesOf(rows.row()[0]);
-        if (!lines.isEmpty()) {
-          lines.removeAll(linesOf(write.after, rows.row()[0]));
-          lines.forEach(line -> action.accept(line.toArray(Value.NONE)));
-        }
+        Set<List<Value>> lines = new HashSet<>();
+        suppositions().forEach(holding -> lines.addAll(lostLinesOf(rows.row()[0], holding)));
+        lines.forEach(line -> action.accept(line.toArray(Value.NONE)));
       }
     }
+  }
+
+  /** Each has the relations of other peers that are taken to hold. */
+  private List<Set<String>> suppositions() {
+    Set<String> enabling = RemoteConditions.enablingLines(write.before.rules());
+    return enabling.isEmpty() ? List.of(enabling) : List.of(Set.of(), enabling);
+  }
+
+  /** A test that is first made after the write may fail, so it keeps no line on the bill. */
+  private Set<List<Value>> lostLinesOf(Value assembly, Set<String> holding) {
+    Set<Row> held = new HashSet<>();
+    Set<List<Value>> lines =
+        derivedLinesOf(
+            assembly,
+            (relation, call) -> {
+              if (holding.contains(relation)) {
+                held.add(call);
+              }
+              return held.contains(call);
+            });
+    if (!lines.isEmpty()) {
+      lines.removeAll(linesOf(write.after, assembly, (_, call) -> held.contains(call)));
+    }
+    return lines;
   }
 
   /** The rules can be asked only by assembly, so a part's uses are found among these. */
@@ -115,7 +146,10 @@ final class DerivedLines {
       listAssemblies(assemblies);
       for (RowCursor rows = assemblies.sorted(); rows.next(); ) {
         if (!rows.isRepeat()) {
-          derivedLinesOf(rows.row()[0]).forEach(line -> lines.add(line.toArray(Value.NONE), null));
+          for (Set<String> holding : suppositions()) {
+            derivedLinesOf(rows.row()[0], (relation, _) -> holding.contains(relation))
+                .forEach(line -> lines.add(line.toArray(Value.NONE), null));
+          }
         }
       }
       all = lines;
@@ -127,8 +161,12 @@ final class DerivedLines {
   private void listAssemblies(RowSorter assemblies) {
     AuditInputs rules = AuditInputs.of(write.before.rules());
     rules.namedByRulesForLines().forEach(name -> assemblies.add(new Value[] {name}, null));
+    if (rules.computesAssemblies()) {
+      listParts(part -> assemblies.add(new Value[] {part}, null));
+    }
     boolean isAny =
         rules.derivesLinesFromBills()
+            || rules.computesAssemblies()
             || inputs().stream().anyMatch(input -> input.column() == AuditInputs.ANY_PART);
     for (Input input : inputs()) {
       if (input.column() != AuditInputs.ANY_PART && (isAny || !input.relation().equals(BOM))) {
@@ -140,27 +178,39 @@ final class DerivedLines {
     }
   }
 
-  private Set<List<Value>> derivedLinesOf(Value assembly) {
-    Set<List<Value>> lines = formerLinesOf(assembly);
+  private void listParts(Consumer<Value> action) {
+    for (String table : List.of("part", PRODUCT, RAW, SHIPMENT, LOT_INPUT)) {
+      if (write.before.hasRules(table)) {
+        unlessRulesFail(() -> write.before.forEach(table, _ -> {}, row -> action.accept(row[0])));
+      } else if (StandardTables.fits(write.before.rules(), table)) {
+        write.before.names(table, 0).search(_ -> true, action);
+      }
+    }
+    write.before.names(BOM, 1).search(_ -> true, action);
+  }
+
+  private Set<List<Value>> derivedLinesOf(Value assembly, BiPredicate<String, Row> holds) {
+    Set<List<Value>> lines = new HashSet<>();
+    unlessRulesFail(() -> lines.addAll(linesOf(write.before, assembly, holds)));
     write.before.forEach(BOM, 0, assembly, stored -> lines.remove(lineOf(stored.row())));
     return lines;
   }
 
   /** Rules that fail have given no lines, and it must be possible to replace them. */
-  private Set<List<Value>> formerLinesOf(Value assembly) {
+  private void unlessRulesFail(Runnable asking) {
     try {
-      return linesOf(write.before, assembly);
+      asking.run();
     } catch (PeerState.UnansweredException e) {
       if (!write.changesRules()) {
         throw e;
       }
-      return new HashSet<>();
     }
   }
 
-  private static Set<List<Value>> linesOf(PeerState peer, Value assembly) {
+  private static Set<List<Value>> linesOf(
+      PeerState peer, Value assembly, BiPredicate<String, Row> holds) {
     Set<List<Value>> lines = new HashSet<>();
-    peer.ask(peer.facts(), TraceRules.BILL_LINE, 0, assembly)
+    peer.ask(peer.facts(), TraceRules.BILL_LINE, 0, assembly, holds)
         .rows()
         .forEach(row -> lines.add(lineOf(row)));
     return lines;

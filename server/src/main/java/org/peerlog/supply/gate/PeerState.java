@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.peerlog.datalog.engine.evaluation.LocalQueries.Answers;
 import org.peerlog.datalog.language.Program;
 import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.store.Snapshot;
+import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
 import org.peerlog.peer.store.load.RowCursor;
 import org.peerlog.peer.store.load.StagedRow;
@@ -182,11 +184,23 @@ final class PeerState {
    * @param given null for the whole relation
    */
   Answers ask(Snapshot supposed, String relation, int column, @Nullable Value given) {
+    return ask(supposed, relation, column, given, (_, _) -> false);
+  }
+
+  /**
+   * @param holds the tests at other peers that are taken to hold: see {@link LocalQueries}
+   */
+  Answers ask(
+      Snapshot supposed,
+      String relation,
+      int column,
+      @Nullable Value given,
+      BiPredicate<String, Row> holds) {
     if (!(rules().callable(relation) instanceof Relation known)
         || !StandardTables.fits(rules(), relation)) {
       return new Answers(List.of(), false);
     }
-    if (!(queries.ask(supposed, known, column, given) instanceof Answers answers)) {
+    if (!(queries.ask(supposed, known, column, given, holds) instanceof Answers answers)) {
       throw new UnansweredException(
           "this can't be checked, since the rules for %s fail or cost too much%s; mend them"
               .formatted(relation, given == null ? "" : " for " + request.quote(given, null)));

@@ -32,10 +32,17 @@ class TraceEdgesTest {
   private static final String DAY = "2026-01-01";
   private static final String FAR = "2099-01-01";
   private static final List<String> NAMES =
-      IntStream.range(0, 32)
+      IntStream.range(0, 52)
           .mapToObj(number -> "member-" + (char) ('a' + number % 26) + "x".repeat(number / 26))
           .toList();
   private static final Iterator<String> UNUSED = NAMES.iterator();
+  private static final String MILLS_OWN =
+      """
+      stocked("BAR").
+      closed("TUBE").
+      .export stocked.
+      .export closed.
+      """;
   private static InProcessCluster cluster;
 
   private final String name = UNUSED.next();
@@ -44,7 +51,7 @@ class TraceEdgesTest {
   static void found(@TempDir Path folder) throws Exception {
     cluster =
         new InProcessCluster(folder, Stream.concat(Stream.of("mill"), NAMES.stream()).toList());
-    cluster.owner("mill").installRules(StandardRules.text());
+    cluster.owner("mill").installRules(StandardRules.text() + MILLS_OWN);
     cluster
         .owner("mill")
         .write(
@@ -364,6 +371,155 @@ class TraceEdgesTest {
     assertThat(rows(recall("BAR", "H-7"))).containsExactly("BAR affected");
     peer().write(new Changes().add("shipment", "BAR", "H-7", "Air", FAR));
     assertThat(rows(recall("BAR", "H-7"))).as("a later lot of its own make").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"line", "replacement", "input", "listing"})
+  void aResoldLotKeepsItsSellerBesideANonMember(String way) throws IOException {
+    Changes first = door(StandardRules.text()).add("raw", "BAR").add("outside", "Barco");
+    Changes second = new Changes();
+    switch (way) {
+      case "input" -> second.add("lot_input", "DOOR", "S-1", "BAR", "Barco", "B-1");
+      case "listing" -> {
+        first.add("product", "BAR").add("bom", "DOOR", "BAR", "Barco", 1);
+        second.remove("product", "BAR");
+      }
+      case "line" -> second.add("bom", "DOOR", "BAR", "Barco", 1);
+      default ->
+          second.add("bom", "DOOR", "BAR", "Barco", 1).remove("bom", "DOOR", "BAR", "mill", 1);
+    }
+    peer().write(first);
+    assertThat(rows(recall("BAR", "H-7"))).contains("BAR affected");
+    peer().write(second);
+    assertThat(rows(recall("BAR", "H-7"))).contains("BAR affected");
+    assertThat(rows(recall("BAR", "*")).contains("BAR possibly affected"))
+        .as("whether a new lot may be the mill's")
+        .isEqualTo(!way.equals("replacement"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raw bom", "bom raw"})
+  void aResoldLotKeepsItsSellerWhenThePartIsRetiredAndThenMade(String order) throws IOException {
+    peer().write(door(StandardRules.text()).add("raw", "BAR").add("bom", "DOOR", "ROD", "mill", 1));
+    for (String table : order.split(" ", -1)) {
+      peer()
+          .write(
+              table.equals("raw")
+                  ? new Changes().remove("raw", "BAR")
+                  : new Changes().remove("bom", "DOOR", "BAR", "mill", 1));
+    }
+    peer().write(new Changes().add("part", "BAR").add("bom", "BAR", "ROD", "mill", 1));
+    assertThat(rows(recall("BAR", "H-7"))).containsExactly("BAR affected");
+  }
+
+  @Test
+  void aResoldLotKeepsItsSellerWhenARuleSaysThatThePeerMakesIt() throws IOException {
+    peer().write(door(StandardRules.text()).add("raw", "BAR"));
+    peer()
+        .installRules(
+            StandardRules.text() + "bom(A, \"BAR\", self, 1) :- product(A).", InstallFlag.WIDEN);
+    assertThat(rows(recall("BAR", "H-7"))).contains("BAR affected");
+  }
+
+  @Test
+  @KnownBug(id = "B3824", cause = "raw is no offer beside a non-member")
+  void aRawPartThatAlwaysHadTwoSourcesHasItsSeller() throws IOException {
+    peer()
+        .write(
+            door(StandardRules.text())
+                .add("raw", "BAR")
+                .add("outside", "Barco")
+                .add("bom", "DOOR", "BAR", "Barco", 1));
+    assertThat(rows(recall("BAR", "H-7"))).contains("BAR affected");
+  }
+
+  private static final String ERP =
+      StandardRules.text() + ".decl erp(assembly: text, part: text).\n";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPeerWhoseRulesGiveAllItsTablesIsNotEmpty(boolean installs) throws IOException {
+    String rules =
+        ERP
+            + """
+            part(A) :- erp(A, _).
+            shipment(A, "S-1", "Air", 2026-01-01) :- erp(A, _).
+            bom(A, P, mill, 1) :- erp(A, P)\
+            """;
+    peer().installRules(rules + ".");
+    peer().write(new Changes().add("erp", "DOOR", "BAR").add("erp", "DOOR", "ROD"));
+    if (installs) {
+      peer().installRules(rules + ", P != \"BAR\".", InstallFlag.WIDEN);
+    } else {
+      peer().write(new Changes().remove("erp", "DOOR", "BAR").add("part", "SHIM"));
+      peer().write(new Changes().remove("part", "SHIM"));
+    }
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bom(A, P, mill, 1) :- erp(X, P), A = upper(X).",
+        "source(A, \"BAR\", mill) :- starts_with(A, \"DO\")."
+      })
+  void aLineOfAComputedAssemblyStaysInEarlierLots(String rule) throws IOException {
+    peer().installRules(ERP + rule);
+    peer()
+        .write(
+            new Changes()
+                .add("part", "DOOR")
+                .add("erp", "door", "BAR")
+                .add("erp", "door", "ROD")
+                .add("shipment", "DOOR", "S-1", "Air", DAY));
+    assertThat(rows(recall("DOOR", "S-1"))).contains("BAR possibly affected");
+    peer().write(new Changes().remove("erp", "door", "BAR"));
+    peer().installRules(ERP, InstallFlag.WIDEN);
+    assertThat(rows(recall("DOOR", "S-1"))).contains("BAR possibly affected");
+  }
+
+  private void shipDoorUnder(String rule) throws IOException {
+    peer().installRules(ERP + rule);
+    peer()
+        .write(
+            new Changes()
+                .add("part", "DOOR")
+                .add("bom", "DOOR", "ROD", "mill", 1)
+                .add("erp", "DOOR", "BAR")
+                .add("shipment", "DOOR", "S-1", "Air", FAR));
+    if (!rows(recall("DOOR", "S-1")).equals(List.of("BAR possibly affected"))) {
+      throw new IllegalStateException("the rule gives no line");
+    }
+  }
+
+  private static final String ASKS_MILL =
+      "bom(A, P, mill, 1) :- erp(A, P), accepted@mill(\"AS9100\")";
+
+  @ParameterizedTest
+  @ValueSource(strings = {".", ", not closed@mill(P)."})
+  void aLineWhoseRuleTestsAMemberStaysInEarlierLots(String more) throws IOException {
+    shipDoorUnder(ASKS_MILL + more);
+    peer().write(new Changes().add("erp", "DOOR", "ROD"));
+    assertThat(peer().ask("?- lot_spelling(P, K, L).").rows()).isEmpty();
+    peer().write(new Changes().remove("erp", "DOOR", "BAR"));
+    peer().write(new Changes().add("shipment", "DOOR", "S-2", "Air", FAR));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+    assertThat(rows(recall("DOOR", "S-2"))).isEmpty();
+  }
+
+  @Test
+  void aLineStaysInEarlierLotsWhenItsRuleComesToTestSomethingElse() throws IOException {
+    shipDoorUnder(ASKS_MILL + ".");
+    peer().installRules(ERP + ASKS_MILL.replace("AS9100", "NONE") + ".", InstallFlag.WIDEN);
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+  }
+
+  @Test
+  @KnownBug(id = "B3823", cause = "a write asks no other peer")
+  void aLineThatARuleTakesFromAMemberStaysInEarlierLots() throws IOException {
+    shipDoorUnder("bom(A, P, mill, 1) :- erp(A, _), stocked@mill(P).");
+    peer().write(new Changes().remove("erp", "DOOR", "BAR"));
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
   }
 
   /** Many lots are merged with the stored ones, and a few among many are looked up. */

@@ -3,6 +3,7 @@ package org.peerlog.datalog.engine.evaluation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Directory;
 import org.peerlog.datalog.directory.Peer;
@@ -36,6 +37,9 @@ public final class LocalQueries implements AutoCloseable {
    */
   public record Answers(List<Value[]> rows, boolean asksOthers) {}
 
+  /** For a call that wants no column, the one answer that says that it holds. */
+  private static final Row HOLDS = new ByteWriter(1).putRow(Row.EMPTY).asRow();
+
   private final QueryContext query;
   private long spentFuel;
 
@@ -52,6 +56,19 @@ public final class LocalQueries implements AutoCloseable {
    */
   public @Nullable Answers ask(
       Snapshot facts, Relation relation, int column, @Nullable Value given) {
+    return ask(facts, relation, column, given, (_, _) -> false);
+  }
+
+  /**
+   * @param isSupposed whether a call to another peer that wants no column is taken to hold. It gets
+   *     the relation's name and the {@link RemoteCall}
+   */
+  public @Nullable Answers ask(
+      Snapshot facts,
+      Relation relation,
+      int column,
+      @Nullable Value given,
+      BiPredicate<String, Row> isSupposed) {
     Planner planner = Planner.of(facts.program());
     Plan plan = plan(planner, relation, given == null ? -1 : column);
     Value[] binding = given == null ? Value.NONE : new Value[] {given};
@@ -67,7 +84,11 @@ public final class LocalQueries implements AutoCloseable {
         if (!(solver.neededCall() instanceof Row call)) {
           return new Answers(rowsOf(page, plan.answerWidth(), column, given), calls > 0);
         }
-        told.putRow(call).putRow(Row.EMPTY);
+        boolean holds =
+            Goal.readFrom(new RemoteCall().wrap(call).goal().reader()) instanceof Goal goal
+                && goal.answerWidth() == 0
+                && isSupposed.test(goal.relation(), call);
+        told.putRow(call).putRow(holds ? HOLDS : Row.EMPTY);
       } catch (InlineCall.Abandoned _) {
         return null;
       } finally {
