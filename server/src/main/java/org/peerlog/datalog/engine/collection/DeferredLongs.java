@@ -10,7 +10,7 @@ import org.peerlog.datalog.memory.MemoryAccount;
  * <p>Invariant: an element is the union of the bits that have been added to it.
  */
 public final class DeferredLongs {
-  /** So many take little memory, and few audits have more parts. */
+  /** So many take little memory, and few walks have more subgoals. */
   private static final int DIRECT_ELEMENTS = 1 << 17;
 
   /** An index, and then the two halves of its bits. */

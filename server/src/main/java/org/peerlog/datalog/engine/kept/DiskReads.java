@@ -2,7 +2,7 @@ package org.peerlog.datalog.engine.kept;
 
 /**
  * What one walk may ask of the files of a {@link KeptStore}. It reads on a worker, where all other
- * queries wait behind it, and a maker sends a record sooner than a disk finds one. See
+ * queries wait behind it, and another node sends a record sooner than a disk finds one. See
  * journal/kept-tables-where-they-pay.md.
  *
  * <p>Invariant: a walk that may not wait reads only what the system has in memory, and looks at no

@@ -34,8 +34,8 @@ import org.peerlog.datalog.value.Row;
  * and loss, damage or a collision of keys costs only time.
  *
  * <p>A walk that {@linkplain DiskReads may not wait} never takes a record out of a night's files.
- * If that is out of its reach, or differs, it keeps a <i>day's copy</i> under another key. So an
- * audit's records come to lie together, and the night's stay in the order that it reads them.
+ * If that is out of its reach, or differs, it keeps a <i>day's copy</i> under another key. So a
+ * short walk's records come to lie together, and the night's stay in the order that it reads them.
  */
 public final class KeptStore {
   private static final int SEGMENTS_IN_BUDGET = 128;

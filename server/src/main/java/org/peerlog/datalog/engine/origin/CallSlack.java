@@ -14,7 +14,7 @@ final class CallSlack {
   /** The share of calls that may prove to have had less slack than they are given. */
   private static final double RISK = 0.005;
 
-  /** Counts are halved at so many, which is some tens of audits. */
+  /** Counts are halved at so many, which is some tens of walks. */
   private static final int MEMORY_CALLS = 1 << 17;
 
   /** By lead, and then by the slack that the calls proved to have. */

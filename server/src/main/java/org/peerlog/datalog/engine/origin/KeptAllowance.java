@@ -6,17 +6,17 @@ import org.peerlog.datalog.engine.wire.Pulling;
 
 /**
  * How many records one attempt may take from the kept tables, or add to them. To confirm a record
- * takes more work than to copy it from its maker's cache, and an audit gains only the rounds and
- * frames that it is spared. See journal/kept-tables-where-they-pay.md.
+ * takes more work than to copy it from its giver's cache, and a short walk gains only the rounds
+ * and frames that it is spared. See journal/kept-tables-where-they-pay.md.
  *
- * <p>Invariant: an audit spends no more on records than about one visit to each node would cost,
- * unless that shortens its wait with time that nobody else wants.
+ * <p>Invariant: a short walk spends no more on records than about one visit to each node would
+ * cost, unless that shortens its wait with time that nobody else wants.
  */
 final class KeptAllowance {
   /** They take about as much more work as a visit's two frames do. */
   private static final int RECORDS_FOR_A_NODE = 32;
 
-  /** Among a few nodes, visits are full anyway, and only a small audit is spared any. */
+  /** Among a few nodes, visits are full anyway, and only a small walk is spared any. */
   private static final int LEAST_RECORDS = 64;
 
   private final boolean isAmongFew;

@@ -27,7 +27,7 @@ final class WalkOutline {
   /** A walk with so many rounds is one thin chain, which says nothing of other walks. */
   private static final int MOST_ROUNDS = 31;
 
-  /** On the word of heights. With half as many, an audit takes 7% more visits. */
+  /** On the word of heights. With half as many, a walk takes 7% more visits. */
   private static final int MOST_HELD_ROUNDS = 8;
 
   private static final int SUBGOAL_BYTES = 8;
