@@ -59,6 +59,7 @@ On 12 nodes, frames fell from 193 to 97, and the engine's own CPU did not change
 ## What stands in the way
 
 Each of a certifier's clients is visited once more, which is most of the 70 frames that are left, and the last of them costs two round trips. Only the maker can apply its rules to the answer.
+With heights, which hold leaves back to the last round, one new seed took 795 frames against 728, but a median of 555 ms against 395. So the gap has grown from two round trips to nearly four, and we did not find all of why. Letting the asks wait like leaves gave 601 ms.
 A part with a certifier is looked up four times and not once, and is never kept. To keep it, a token would have to cover the certifier's answer, and the certifier confirm that.
 
 ## Tests

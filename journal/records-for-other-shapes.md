@@ -22,6 +22,8 @@ The first patch had both, and passed every test that there was. Reading it showe
 | Numbers that the origin's own rules only listed were charged as guesses, and a visit charges nothing | Such a record goes to the tables, unless the origin's stored bills have those parts |
 | The mark was bit 20, and a walk allows peers up to 2²⁴ | Bit 24 |
 
+That guard counted only answers. An independent test found [an assembly that costs much and lists little](bugs/B3860-shared-unlisted-assembly-is-read-for-every-part.md), so `FoldedWork` now bounds the repeated fuel too.
+
 **Large records are cached.** The bounds were 32 KiB and 1,024 lookups, and are now above what a record can have. A result that many subgoals share still passes on only 1,024 lookups, or each of their entries would take 32 KiB.
 `RecordFinderTest` shows one miss where there was one for each query. We did not time that.
 

@@ -203,6 +203,24 @@ class RuleShapesTest {
   }
 
   @Test
+  void norIsItWorkedOutForEachIfItListsLittle() {
+    String shared =
+        """
+        digit(0). digit(1). digit(2). digit(3). digit(4).
+        number(N) :- digit(A), digit(B), digit(C), N = 25 * A + 5 * B + C.
+        both(top, N, b) :- number(N).
+        .mode calls(+, ?, ?). .mode source(+, ?, ?).
+        calls(A, 1000, b) :- A != top, A < 125.
+        calls(A, B, b) :- A != top, A >= 1000, A < 1200, B = A + 1.
+        both(1200, rib, c).
+        """;
+    Peers peers = watched(OPEN + shared, OPEN);
+
+    assertThat(peers.asAuditor(AUDIT).rows()).hasSize(127);
+    assertThat(callsInReplies().filter(call -> call.callee() == 2).count()).isBetween(1L, 60L);
+  }
+
+  @Test
   void anOlderOriginIsNeitherSentNorConfirmedARecordThatItCannotRead() {
     Peers peers = watched(OPEN + "both(top, wing, b). lists(wing, rib, c).", OPEN);
     peers.withTokenTables().keeping(newStore()).asAuditor(AUDIT);
