@@ -27,6 +27,8 @@ Seed 7100725 of `--three-copies --crashes --lost-disks=NONE` was like the fourth
 Two of 3,824 later seeds had the same cause. In 7401733 a chain of 91 hops took over 60 s with no stall. In 7402647 a dead peer was first called 1.6 s before the deadline, and so was named as late.
 Both rules now add the query's own hops at the slowest link, as far as a hop takes over 10 ms. That is zero in every other scenario.
 
+In 7500540 a query among 86 nodes took over 30 of its 60 s, so its end was left to lapse, and its origin still had a timer. The judge now waits for such a query's deadline.
+
 The new `--many --outages` named peers that only a link's locked record calls, which the judge can't read. A plain search judges those, as it does under members' own rules.
 
 We first meant to mend the fourth in the engine, by naming the peer. But nothing had been sent to it, and nothing waited for it.
@@ -34,3 +36,7 @@ We first meant to mend the fourth in the engine, by naming the peer. But nothing
 ## Test
 
 `everyPromiseHoldsWhenWalksLeaveFullTwins`, at 100 ms.
+
+## Left as it is
+
+One of 2,500 last seeds, 7600535 of `--twins --far`, still calls a well peer unreachable. Several other nodes had false alarms about one of its copies, and the verdict names them as its witnesses. We did not trace its other copy, and did not widen the rule for that.

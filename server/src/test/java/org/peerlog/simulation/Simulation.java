@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.Question;
 import org.peerlog.datalog.engine.api.Verdict;
+import org.peerlog.datalog.engine.wire.Pulling;
 import org.peerlog.datalog.engine.wire.Visit;
 import org.peerlog.datalog.language.Query;
 import org.peerlog.datalog.language.error.InvalidException;
@@ -838,6 +839,11 @@ final class Simulation {
       scheduler.runUntil(scheduler.now() + TIME_FOR_ENDS_TO_LEAVE, () -> false);
       scheduler.runUntil(network.latestArrival + SECOND, () -> false);
     }
+    for (Audit audit : List.copyOf(audits)) {
+      if (hasEndedLateAmongMany(audit)) {
+        scheduler.runUntil(audit.deadline() + TIME_FOR_ENDS_TO_LEAVE, () -> false);
+      }
+    }
     awaitEndsOfReopenedSites();
     if (hasUsualDeadlines && !network.nodes.stream().allMatch(SimulatedNode::isEmpty)) {
       met = met.plus(Coverage.of("times that ends were left to lapse", 1));
@@ -864,6 +870,16 @@ final class Simulation {
         && !network.nodes.stream().allMatch(SimulatedNode::hasNoTables)) {
       scheduler.runUntil(network.latestArrival + TIME_FOR_TURNS, () -> false);
     }
+  }
+
+  /** With no more than the usual time left, its end too may be left to lapse. */
+  private boolean hasEndedLateAmongMany(Audit audit) {
+    long elapsed = audit.verdict == null ? 0 : audit.verdict.stats().elapsedMillis() * MILLISECOND;
+    long left = audit.question.timeLeft().toNanos() - elapsed;
+    return network.nodes.size() > Pulling.FEW_NODES
+        && left > 0
+        && left <= Judge.USUAL_TIME
+        && elapsed + left > Judge.USUAL_TIME;
   }
 
   private void requireOfAll(Predicate<SimulatedNode> isFreed) {
