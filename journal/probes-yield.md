@@ -43,7 +43,7 @@ Each cell has before and after.
 
 So the goals of 5 and 15 minutes hold, the second with little to spare. **What it costs:** on serving nodes, loops are learnt four to seven times as slowly.
 
-Those runs held every probe for 8 s at each step. So a loop that a write closed for the first time took a minute or two, against P237. With the shorter holds it is known within 20 s (`ProbesTest`), and 40 writes in as many seconds send a supplier 10 frames, where they sent 5. The tables were not counted again.
+Those runs held every probe for 8 s at each step. So a loop that a write closed for the first time took a minute or two, against P237. With the shorter holds it is known within 20 s in `ProbesTest`. An independent test saw 7 to 9 s on real nodes, and 15 to 27 s for a loop with three calls at each step. No rest lasts over 4 s, whatever stalled a slice. Forty writes in as many seconds send a supplier 10 frames, where they sent 5. The tables were not counted again.
 
 ## What failed, and what is left
 

@@ -162,6 +162,23 @@ class ProbesTest {
   }
 
   @Test
+  void aStalledSliceDoesNotStopTheProbesOfLaterWrites() {
+    start(18, 0, _ -> true);
+    int supplier = supplierOnAnotherNode();
+    SimulatedNode own = nodes.get(peer(0).primary());
+    load(_ -> true);
+    pass(HOUR);
+    own.learningMillis = 5000;
+
+    for (int write = 1; write <= 2; write++) {
+      bills.addLine(bills.newPart(0), bills.newPart(supplier));
+      load(peer -> peer == 0);
+      serve(10 * SECOND);
+      assertThat(own.hints().count(Hints.Event.PROBES)).isGreaterThanOrEqualTo(write);
+    }
+  }
+
+  @Test
   void aReroutedLoopIsKnownInSecondsBesideQueriesToo() {
     start(14, 1000, _ -> true);
     List<Part> loop = bills.addLoop(0.25);

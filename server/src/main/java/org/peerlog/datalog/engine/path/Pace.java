@@ -22,6 +22,9 @@ final class Pace {
   /** The first round finds nearly every loop, so each of the next few yields twice as much. */
   private static final int MOST_DOUBLINGS = 3;
 
+  /** A slice that the machine has stalled must not stop the learning for minutes. */
+  private static final long LONGEST_REST_MILLIS = 4000;
+
   private final Hints hints;
   private final MappingContext context;
   private long mapsAt = Long.MIN_VALUE;
@@ -43,7 +46,7 @@ final class Pace {
   /** Probes pay for it too, since a loop that has been found is worth more than the search. */
   void mapped(long beganAt, long millis) {
     if (millis > 0 && hints.isServing()) {
-      long due = millis * MAPPING * (isBusy() ? 2 : 1);
+      long due = rest(millis * MAPPING * (isBusy() ? 2 : 1));
       mapsAt = beganAt + due;
       probesAt = Math.max(probesAt, beganAt) + due;
     }
@@ -55,11 +58,15 @@ final class Pace {
   void probed(long beganAt, long millis, int round) {
     if (hints.isServing()) {
       int doublings = Math.min(round, MOST_DOUBLINGS) + (isBusy() ? 1 : 0);
-      probesAt = beganAt + ((millis * PROBING) << doublings);
-      mapsAt = Math.max(mapsAt, beganAt + millis * MAPPING);
+      probesAt = beganAt + rest((millis * PROBING) << doublings);
+      mapsAt = Math.max(mapsAt, beganAt + rest(millis * MAPPING));
     } else {
-      probesAt = beganAt + millis * (isBusy() ? PROBING : IDLE_PROBING);
+      probesAt = beganAt + rest(millis * (isBusy() ? PROBING : IDLE_PROBING));
     }
+  }
+
+  private static long rest(long millis) {
+    return Math.min(millis, LONGEST_REST_MILLIS);
   }
 
   private boolean isBusy() {
