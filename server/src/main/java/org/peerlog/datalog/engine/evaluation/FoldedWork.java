@@ -8,7 +8,7 @@ import org.peerlog.datalog.value.Value;
 
 /**
  * The fuel that one attempt has spent at one peer on folding unlisted subgoals into records. One
- * that many parts share is run again for each, where tables run it once.
+ * that many subgoals share is run again for each, where tables run it once.
  *
  * <p>Invariant: folding stops before it has cost more than a constant times what tables would.
  */

@@ -68,11 +68,11 @@ final class Charges {
     if (meter.mayCharge(goal) && reached.contains(callee.id(), binding.columns(0, 1))) {
       return true;
     }
-    return isBilled(meter, caller, callee, goal, binding);
+    return isKnownToOrigin(meter, caller, callee, goal, binding);
   }
 
   /** Whether the origin's own facts show that the call is no guess. */
-  static boolean isBilled(
+  static boolean isKnownToOrigin(
       BindingMeter meter, PeerContext caller, Peer callee, Goal goal, Row binding) {
     try {
       return meter.vouchesFor(caller.snapshot(), callee, goal, binding);

@@ -4,8 +4,8 @@ import org.peerlog.datalog.engine.evaluation.SubgoalRecord;
 
 /**
  * The calls that one peer has given an attempt in records that {@linkplain SubgoalRecord#isFolded
- * are folded}. If many parts share one unlisted assembly, each of their records repeats its bill.
- * Tables send that bill once, so they take over when most calls have become repeats.
+ * are folded}. If many subgoals share one unlisted call, each of their records repeats its calls.
+ * Tables send those once, so they take over when most calls have become repeats.
  *
  * <p>Invariant: such records have no more than a constant times the calls that tables would send.
  */

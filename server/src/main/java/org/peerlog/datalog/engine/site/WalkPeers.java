@@ -123,7 +123,7 @@ final class WalkPeers {
           && record.callee() != origin.id
           && attempt.directory.peer(record.callee()) instanceof Peer to) {
         Row key = second.binding().apply(record.binding().concat(Row.of(to.name())), new Row());
-        if (!Charges.isBilled(meter, origin.peer, to, second.goal(), key)) {
+        if (!Charges.isKnownToOrigin(meter, origin.peer, to, second.goal(), key)) {
           return false;
         }
       }
