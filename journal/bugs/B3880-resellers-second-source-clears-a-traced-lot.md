@@ -17,5 +17,5 @@ An independent test found it at 4bd7d987. It shows at 7c108c5d too. A lot that w
 `FormerSellers` now looks at every part whose sellers a write of facts can end: one with a new line or input from a non-member, one whose supplier joins `outside`, and one that leaves `raw`, `product` or `shipment`.
 It saves the seller and the row ` offered`. A raw part with that row stays on offer beside a non-member, so later lots keep the member too while it supplies the part.
 
-It costs two local queries for each such part that is listed and bought from a member. A non-member's part of that number may now get the member's notices at this peer, and readers of the part go on learning that member's name.
+It costs two local queries for each such part that is listed and bought from a member. New quantities in 100,000 lines of a non-member's raw parts took 2.6 s, against 1.9 and 2.0 s before, in two runs each on a loaded machine. A non-member's part of that number may now get the member's notices at this peer, and readers of the part go on learning that member's name.
 `aResoldLotKeepsItsSellerBesideANonMember` failed in all four ways without the fix. A part that had both sources from the start is [B3824](B3824-raw-part-with-two-sources-has-no-seller.md).

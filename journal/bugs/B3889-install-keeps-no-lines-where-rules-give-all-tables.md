@@ -14,6 +14,7 @@ An independent test found it at 4bd7d987. It shows at 7c108c5d too. The install 
 
 ## How it was mended
 
-An install compares the lines whenever the old rules give any of those tables. The same mistake made such a peer forget all its lost lines when its last stored part was removed. It now counts as emptied only if the tables that those rules read are empty too.
+A peer counts as emptied only if the tables that its rules for those read are empty too. The same mistake had made it forget all its lost lines when its last stored part was removed.
+A peer with all its facts in the text of its rules is not mended: that is [B3825](B3825-facts-in-the-rules-leave-no-history.md).
 
 It costs such a peer the comparison that others already made. `aPeerWhoseRulesGiveAllItsTablesIsNotEmpty` failed in both ways without the fix.

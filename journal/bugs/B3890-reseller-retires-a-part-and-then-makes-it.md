@@ -17,4 +17,4 @@ For rules, `FormerSellers.mayBeMade` lists `product` and `shipment`, and not `ra
 
 When a line leaves, `BillHistory` saves ` offered` if the peer was selling that member's lots on. If the listing goes first, `FormerSellers` saves both rows then. Under rules for `bom`, it looks at `raw` too.
 
-It costs a local query and a row for each lost line of a listed part from a member. `aResoldLotKeepsItsSellerWhenThePartIsRetiredAndThenMade`, in both orders, and `aResoldLotKeepsItsSellerWhenARuleSaysThatThePeerMakesIt` failed without the fix.
+It costs a local query and a row for each lost line of a listed part from a member. Replacing 100,000 such lines took 7.0 and 7.3 s, against 4.4 and 3.9 s before, on a loaded machine. `aResoldLotKeepsItsSellerWhenThePartIsRetiredAndThenMade`, in both orders, and `aResoldLotKeepsItsSellerWhenARuleSaysThatThePeerMakesIt` failed without the fix.

@@ -87,7 +87,7 @@ final class BillHistory implements GateCheck {
       return;
     }
     if (write.changesRules()
-        ? isEmpty(write.after) && OF_PARTS.stream().noneMatch(write.before::hasRules)
+        ? isEmpty(write.before)
         : !(changesLines || FormerSellers.mayFollow(write))) {
       return;
     }

@@ -478,6 +478,19 @@ class TraceEdgesTest {
     assertThat(rows(recall("DOOR", "S-1"))).contains("BAR possibly affected");
   }
 
+  @Test
+  @KnownBug(id = "B3825", cause = "a peer with no stored rows counts as emptied")
+  void aPeerWithAllItsFactsInItsRulesKeepsItsLostLines() throws IOException {
+    String rules =
+        StandardRules.text()
+            + """
+            part("DOOR"). shipment("DOOR", "S-1", "Air", 2026-01-01). bom("DOOR", "ROD", mill, 1).
+            """;
+    peer().installRules(rules + "bom(\"DOOR\", \"BAR\", mill, 1).");
+    peer().installRules(rules, InstallFlag.WIDEN);
+    assertThat(rows(recall("DOOR", "S-1"))).containsExactly("BAR possibly affected");
+  }
+
   private void shipDoorUnder(String rule) throws IOException {
     peer().installRules(ERP + rule);
     peer()
