@@ -37,11 +37,11 @@ export class Answer {
     return this.state === "complete" ? "false" : "unknown";
   }
 
-  /** What to send in order to ask more about the same versions, on the same date. Only a form takes `admitted`. */
+  /** What to send in order to ask more about the same versions, on the same date. Only an unsigned form takes `admitted`. */
   get repetition() {
     const { versions, epochs, today, admitted } = this.verdict;
     const members = Object.keys(versions).length ? { admitted } : {};
-    return { ...this.question, as_of: versions, epochs, today, ...members };
+    return { ...this.question, as_of: versions, epochs, today, sign: undefined, ...members };
   }
 
   cancel() {
