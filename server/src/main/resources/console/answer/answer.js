@@ -37,7 +37,7 @@ export class Answer {
     return this.state === "complete" ? "false" : "unknown";
   }
 
-  /** What to send in order to ask more about the same versions, on the same date. Only an unsigned form takes `admitted`. */
+  /** What to send in order to ask more about the same versions, on the same date. `admitted` rules out `sign`. */
   get repetition() {
     const { versions, epochs, today, admitted } = this.verdict;
     const members = Object.keys(versions).length ? { admitted } : {};
