@@ -7,6 +7,7 @@ import static org.peerlog.supply.gate.StandardTables.PRODUCT;
 import static org.peerlog.supply.gate.StandardTables.RAW;
 import static org.peerlog.supply.gate.StandardTables.SHIPMENT;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.datalog.engine.evaluation.LocalQueries;
+import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.memory.Fuel;
 import org.peerlog.datalog.value.Row;
 import org.peerlog.datalog.value.Value;
@@ -85,7 +88,63 @@ final class DerivedLines {
     return lostSuppliers;
   }
 
+  /** For a write of facts. A line that {@code bom} stores may be given too. */
+  void forEachGained(Consumer<Value[]> action) {
+    if (!mayChange()) {
+      return;
+    }
+    Consumer<List<Value>> give = line -> action.accept(line.toArray(Value.NONE));
+    if (comparesWholeBills()) {
+      linesOnlyIn(write.after, write.before).forEach(give);
+      return;
+    }
+    for (RowCursor rows = touchedAssemblies().sorted(); rows.next(); ) {
+      if (!rows.isRepeat()) {
+        Set<List<Value>> lines = linesOf(write.after, rows.row()[0], (_, _) -> false);
+        lines.removeAll(linesOf(write.before, rows.row()[0], (_, _) -> false));
+        lines.forEach(give);
+      }
+    }
+  }
+
   private void findLost(Consumer<Value[]> action) {
+    if (comparesWholeBills()) {
+      linesOnlyIn(write.before, write.after)
+          .forEach(line -> action.accept(line.toArray(Value.NONE)));
+      return;
+    }
+    for (RowCursor rows = touchedAssemblies().sorted(); rows.next(); ) {
+      if (!rows.isRepeat()) {
+        Set<List<Value>> lines = new HashSet<>();
+        suppositions().forEach(holding -> lines.addAll(lostLinesOf(rows.row()[0], holding)));
+        lines.forEach(line -> action.accept(line.toArray(Value.NONE)));
+      }
+    }
+  }
+
+  /** A rule that computes an assembly's number reads all its rows for each one that is asked. */
+  private boolean comparesWholeBills() {
+    return AuditInputs.of(write.before.rules()).computesAssemblies()
+        && listsAllLines(write.before)
+        && listsAllLines(write.after);
+  }
+
+  private static boolean listsAllLines(PeerState peer) {
+    return TraceRules.areIn(peer.rules())
+        && peer.rules().relation(BOM) instanceof Relation bom
+        && TraceRules.ownRulesForLines(peer.rules()).equals(bom.rules())
+        && RemoteConditions.enablingLines(peer.rules()).isEmpty()
+        && LocalQueries.canList(peer.facts(), bom);
+  }
+
+  private Set<List<Value>> linesOnlyIn(PeerState one, PeerState other) {
+    Set<List<Value>> lines = new HashSet<>();
+    unlessRulesFail(() -> one.forEach(BOM, _ -> {}, row -> lines.add(lineOf(row))));
+    other.forEach(BOM, _ -> {}, row -> lines.remove(lineOf(row)));
+    return lines;
+  }
+
+  private RowSorter touchedAssemblies() {
     RowSorter assemblies = write.staged.newSorter();
     if (write.changesRules()) {
       listAssemblies(assemblies);
@@ -102,13 +161,7 @@ final class DerivedLines {
         }
       }
     }
-    for (RowCursor rows = assemblies.sorted(); rows.next(); ) {
-      if (!rows.isRepeat()) {
-        Set<List<Value>> lines = new HashSet<>();
-        suppositions().forEach(holding -> lines.addAll(lostLinesOf(rows.row()[0], holding)));
-        lines.forEach(line -> action.accept(line.toArray(Value.NONE)));
-      }
-    }
+    return assemblies;
   }
 
   /** Each has the relations of other peers that are taken to hold. */
@@ -143,7 +196,13 @@ final class DerivedLines {
     if (all == null) {
       RowSorter lines = write.staged.newSorter();
       RowSorter assemblies = write.staged.newSorter();
-      listAssemblies(assemblies);
+      if (comparesWholeBills()) {
+        unlessRulesFail(
+            () ->
+                write.before.forEach(BOM, _ -> {}, row -> lines.add(Arrays.copyOf(row, 3), null)));
+      } else {
+        listAssemblies(assemblies);
+      }
       for (RowCursor rows = assemblies.sorted(); rows.next(); ) {
         if (!rows.isRepeat()) {
           for (Set<String> holding : suppositions()) {

@@ -56,7 +56,7 @@ final class FormerSellers {
     }
   }
 
-  /** Where rules may give the new lines, it is any part that is listed. */
+  /** Asking for a part's sellers may read all of a rule's rows, so these must be few. */
   private static RowSorter candidates(Proposal write) {
     RowSorter parts = write.staged.newSorter();
     Consumer<Value> add = part -> parts.add(new Value[] {part}, null);
@@ -79,8 +79,23 @@ final class FormerSellers {
     if (write.staged.added(OUTSIDE).next()) {
       write.before.names(LOT_INPUT, 2).search(_ -> true, add);
     }
-    if (write.after.hasRules(BOM) && (write.changesRules() || write.derivedLines.mayChange())) {
-      LISTS.forEach(table -> write.before.names(table, 0).search(_ -> true, add));
+    if (write.after.hasRules(BOM) && write.changesRules()) {
+      Consumer<Value> addUnlessStillResold =
+          part -> {
+            if (write.after.has(BOM, part)
+                || write.after.valuesBeside(BOM, 1, part, 2).stream().anyMatch(isOwn)) {
+              add.accept(part);
+            }
+          };
+      LISTS.forEach(table -> write.before.names(table, 0).search(_ -> true, addUnlessStillResold));
+    } else if (write.after.hasRules(BOM)) {
+      write.derivedLines.forEachGained(
+          line -> {
+            add.accept(line[0]);
+            if (isOwn.test(line[2])) {
+              add.accept(line[1]);
+            }
+          });
     }
     return parts;
   }

@@ -32,7 +32,7 @@ class TraceEdgesTest {
   private static final String DAY = "2026-01-01";
   private static final String FAR = "2099-01-01";
   private static final List<String> NAMES =
-      IntStream.range(0, 52)
+      IntStream.range(0, 56)
           .mapToObj(number -> "member-" + (char) ('a' + number % 26) + "x".repeat(number / 26))
           .toList();
   private static final Iterator<String> UNUSED = NAMES.iterator();
@@ -418,6 +418,20 @@ class TraceEdgesTest {
     peer()
         .installRules(
             StandardRules.text() + "bom(A, \"BAR\", self, 1) :- product(A).", InstallFlag.WIDEN);
+    assertThat(rows(recall("BAR", "H-7"))).contains("BAR affected");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bom(A, P, mill, 1) :- erp(A, P).",
+        "bom(A, P, mill, 1) :- erp(X, P), A = upper(X).",
+        "bom(\"DOOR\", A, self, 1) :- erp(A, _)."
+      })
+  void aResoldLotKeepsItsSellerWhenARowOfTheRulesTableMakesThePart(String rule) throws IOException {
+    peer().write(door(ERP + rule).add("raw", "BAR"));
+    assertThat(rows(recall("BAR", "H-7"))).contains("BAR affected");
+    peer().write(new Changes().add("erp", "BAR", "ROD").add("part", "BAR"));
     assertThat(rows(recall("BAR", "H-7"))).contains("BAR affected");
   }
 
