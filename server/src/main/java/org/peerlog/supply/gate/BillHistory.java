@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.collection.RowSet;
 import org.peerlog.datalog.language.ast.Index;
@@ -204,8 +205,9 @@ final class BillHistory implements GateCheck {
         isOwn = isOwn(write, supplier);
         write.history.add(KEPT, part, LEFT, supplier);
         if (!isOwn && !(wasKnown && write.before.has(BOM, part))) {
-          keepSeller(write, part, supplier, change);
-          if (wasListed && FormerSellers.sellersOf(write.before, part).contains(supplier)) {
+          if (keepSeller(write, part, supplier, change)
+              && wasListed
+              && wasOffered(write, part, supplier)) {
             write.history.add(KEPT, part, OFFERED, PEER);
           }
         } else if (isOwn && wasKnown) {
@@ -228,12 +230,25 @@ final class BillHistory implements GateCheck {
         || (peer.hasRules(table) && peer.has(table, lost.row()[0]));
   }
 
-  /** The peer may have sold lots of the part on, if it bought it by a line of {@code bom}. */
-  private static void keepSeller(Proposal write, Value part, Value supplier, Value change) {
+  /**
+   * Returns whether the peer may have sold lots of it on: it bought it by a line of {@code bom}.
+   */
+  private static boolean keepSeller(Proposal write, Value part, Value supplier, Value change) {
     Set<Value> suppliers = write.before.valuesBeside(BOM, 1, part, 2);
-    if (suppliers.contains(supplier) && !suppliers.contains(write.request.self())) {
+    boolean wasBought = suppliers.contains(supplier) && !suppliers.contains(write.request.self());
+    if (wasBought) {
       addSeller(write, part, supplier, change);
     }
+    return wasBought;
+  }
+
+  /** For a listed part. Only a non-member's leaves a doubt, and the rules may scan to settle it. */
+  private static boolean wasOffered(Proposal write, Value part, Value supplier) {
+    return Stream.concat(
+                write.before.valuesBeside(BOM, 1, part, 2).stream(),
+                write.before.valuesBeside(LOT_INPUT, 2, part, 3).stream())
+            .noneMatch(each -> write.before.has(StandardTables.OUTSIDE, each))
+        || FormerSellers.sellersOf(write.before, part).contains(supplier);
   }
 
   /** Those that it loses in other ways than with their lines. Returns whether there were any. */
