@@ -351,7 +351,8 @@ record Judge(
     PeerState named = history.at(Math.min(asOf, history.latest()));
     boolean overdue = scheduler.now() >= audit.deadline();
     long onNetwork = wiretap.stalls.of(audit.id, scheduler.now()) + travelOf(audit);
-    boolean hurried = audit.question.timeLeft().toNanos() - onNetwork < USUAL_TIME;
+    long allowed = audit.question.timeLeft().toNanos();
+    boolean hurried = allowed < USUAL_TIME || 2 * onNetwork > allowed;
     return switch (missing.reason()) {
       case UNREACHABLE ->
           // If the copy that was asked stops serving, the client is sent to the other at once.

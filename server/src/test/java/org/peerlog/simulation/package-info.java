@@ -38,9 +38,9 @@
  *   <li>When a query is called complete, no subquery, answer, release or report of that attempt is
  *       on its way, lies at the origin, or was lost.
  *   <li>Every entry of {@code missing} has a cause. So, given time, a query completes if it meets
- *       no flaw and one copy of each peer is in reach. That time is 30 s, not counting any in which
- *       the network has held one of its frames for over a second, nor its own hops where nodes are
- *       very far apart.
+ *       no flaw and one copy of each peer is in reach. That time is 30 s. A query is let off if
+ *       over half of its time went on frames that the network held for over a second, or on its own
+ *       hops where nodes are very far apart.
  *   <li>At a deadline, with no liar and enough memory: a peer that never answered is named if the
  *       last attempt called it from the origin or one hop away. A peer that was never called is not
  *       named as late, nor is one that was down all along, and one that has been back for 4 s is
