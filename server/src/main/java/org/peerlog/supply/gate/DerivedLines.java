@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.datalog.engine.evaluation.LocalQueries;
 import org.peerlog.datalog.language.ast.Relation;
@@ -53,8 +54,14 @@ final class DerivedLines {
 
   boolean mayChange() {
     return !inputs().isEmpty()
-        && (write.changesRules()
+        && ((write.changesRules() && recordsLots())
             || inputs().stream().anyMatch(input -> write.staged.changes(input.relation())));
+  }
+
+  /** To keep what new rules take away costs a version of its own, so only such a peer does. */
+  private boolean recordsLots() {
+    return Stream.of(SHIPMENT, LOT_INPUT)
+        .anyMatch(table -> write.before.hasRows(table) || write.before.hasRules(table));
   }
 
   void forEachLost(Consumer<Value[]> action) {

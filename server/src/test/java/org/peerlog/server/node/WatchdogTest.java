@@ -142,6 +142,11 @@ class WatchdogTest {
             });
     Heartbeat worker = beginTurn(this::readForEver);
     awaitBlocked(worker);
+    // The kernel names a sleeper's wait only once it has left the run queue, which takes a moment.
+    long end = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!worker.awaitsAnotherThread()) {
+      assertThat(end - System.nanoTime()).as("the time left to see its wait").isPositive();
+    }
     Duration patience = Duration.ofMillis(PATIENCE_LOOKS * Watchdog.LOOK_MILLIS);
     try (var ofANode =
         new Watchdog(List.of(turn::get), patience, changes::add, WatchdogTest::awaitComputing)) {
