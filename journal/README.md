@@ -16,4 +16,4 @@ figure belongs to the commit that it names, and losing designs can be run from t
 | what was wrong | [each bug, by its number](bugs), [limits for which we know no fix](limits-without-a-fix.md), [what the review of the language left without a case](language-review.md), [suspicions about tokens and operations](membership-suspicions.md), [what became of every suspicion](suspicions.md), [the final review](final-review.md), [the review of walks and tickets](review-of-walks-and-tickets.md) |
 | reading the code | [an engine that knows no supply chain](general-engine.md), [a class for each form](form-classes.md), [names](names.md), [where we left the first design](first-design.md), [the manual](manual.md) |
 | the past | [raw runs](results), among them [400 machines](results/scale.md), [100 machines](results/hundred-machines.md), [the fuzzers](results/fuzzing.md) and [single features](results/features.md); [the changes on the way to 0.1.0](changes-before-0.1.0.md) |
-| knowing that it works | [the workload](workload.md), [whether the promise check gets quiet cores](quiet-cores.md), [the baseline](baseline.md), [pulled walks on 100 machines](pulled-walks-on-100-machines.md) and [at full size](pulled-walks-at-full-size.md), [where the time goes there](where-the-time-goes.md), [twins and kept tables on 100 machines](hundred-machines.md) and [at full size](full-size-with-twins.md), [the one-machine figures](one-machine-rows.md), [how soon loops are learnt](learning-at-full-size.md), [slow links under loss](collapsed-pacing.md), [what the safe defaults cost](cost-of-safe-defaults.md) and [the fixes of 0.3.0](cost-of-correctness.md), [Neo4j as a rival](rivals.md), [judging members' own rules](judging-own-rules.md), [the simulation](simulation.md) and [that of tokens](token-simulation.md), [the fault test](fault-test.md), [all requests at once](all-requests-at-once.md), [the promise check after the roll call](promise-check-after-the-roll-call.md), [after booking](promise-check-after-booking.md) and [after pulled walks](promise-check-after-pulled-walks.md), [the one before 0.2.0](last-promise-check.md) and [that of 0.4.0](promise-check-of-0.4.0.md), [its excuses](excuses.md), [the gate](gate.md), [trying to break it](attacks.md), [trying to lose a write](trying-to-lose-a-write.md), [leaks and false passes](member-trial.md), [a new user's trial](a-new-users-trial.md), [400 machines](full-size.md) |
+| knowing that it works | [the workload](workload.md), [two builds in turn on 100 machines](hundred-machines-in-turn.md), [whether the promise check gets quiet cores](quiet-cores.md), [the baseline](baseline.md), [pulled walks on 100 machines](pulled-walks-on-100-machines.md) and [at full size](pulled-walks-at-full-size.md), [where the time goes there](where-the-time-goes.md), [twins and kept tables on 100 machines](hundred-machines.md) and [at full size](full-size-with-twins.md), [the one-machine figures](one-machine-rows.md), [how soon loops are learnt](learning-at-full-size.md), [slow links under loss](collapsed-pacing.md), [what the safe defaults cost](cost-of-safe-defaults.md) and [the fixes of 0.3.0](cost-of-correctness.md), [Neo4j as a rival](rivals.md), [judging members' own rules](judging-own-rules.md), [the simulation](simulation.md) and [that of tokens](token-simulation.md), [the fault test](fault-test.md), [all requests at once](all-requests-at-once.md), [the promise check after the roll call](promise-check-after-the-roll-call.md), [after booking](promise-check-after-booking.md) and [after pulled walks](promise-check-after-pulled-walks.md), [the one before 0.2.0](last-promise-check.md) and [that of 0.4.0](promise-check-of-0.4.0.md), [its excuses](excuses.md), [the gate](gate.md), [trying to break it](attacks.md), [trying to lose a write](trying-to-lose-a-write.md), [leaks and false passes](member-trial.md), [a new user's trial](a-new-users-trial.md), [400 machines](full-size.md) |

@@ -48,3 +48,17 @@ Neo4j's query searches for the followed parts, and then takes one more step to t
 | links, probes and the rest | 10 | 11 | 8 |
 
 **What stands in the way** is that the profile is now flat. Four nodes make sites cheap, so more nodes should show a larger gain. The costs for each peer, which are its opening and its log, are the largest that need not grow with the rows.
+
+## On 12 cores
+
+b01aea64 and 19141604a ran under `--own-sources`, with 4 million facts on 12 nodes (seed 77213), after 90 s of warm-up, as did Neo4j. No answer was wrong. [The raw lines](results/own-sources/in-turn.txt) have the commands.
+The later build's third turn ran afterwards on another host, and Neo4j has only two.
+
+| thousands of rows for each CPU second | before | after | Neo4j | after to Neo4j |
+|---|---|---|---|---|
+| the query, with no writes | 96 / 116 / 106 | 140 / 151 / 151 | 139 / 161 | 1.00 |
+| with 100 writes a second | 90 / 102 / 89 | 126 / 130 / 132 | 144 / 186 | 0.79 |
+| the form, with no writes | 87 / 110 / 94 | 147 / 160 / 146 | 115 / 154 | 1.09 |
+| with those writes | 46 / 64 / 55 | 64 / 69 / 67 | 118 / 132 | 0.54 |
+
+**The goal of 1.3 is missed.** The form's trials with writes were still getting quicker, from 15 to 10 µs a row, and we did not find why.

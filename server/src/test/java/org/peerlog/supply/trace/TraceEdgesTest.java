@@ -32,7 +32,7 @@ class TraceEdgesTest {
   private static final String DAY = "2026-01-01";
   private static final String FAR = "2099-01-01";
   private static final List<String> NAMES =
-      IntStream.range(0, 56)
+      IntStream.range(0, 58)
           .mapToObj(number -> "member-" + (char) ('a' + number % 26) + "x".repeat(number / 26))
           .toList();
   private static final Iterator<String> UNUSED = NAMES.iterator();
@@ -588,6 +588,18 @@ class TraceEdgesTest {
     peer().write(door(StandardRules.text()));
     PeerClient buyer = buyerOfDoor(new Changes());
     replaceBarIn("DOOR");
+    assertThat(buyer.ask(Query.ofForm("recalls")).rows()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "B3964", cause = "only a peer with lots keeps what an install takes away")
+  void aMakerWithNoLotsKeepsALineThatNewRulesTakeAway() throws IOException {
+    peer().installRules(StandardRules.text() + "bom(\"DOOR\", \"BAR\", mill, 1).");
+    peer().write(new Changes().add("part", "DOOR").add("bom", "DOOR", "ROD", "mill", 1));
+    PeerClient buyer =
+        buyerOfDoor(new Changes().add("lot_input", "GATE", "S-1", "DOOR", name, "D-1"));
+    assertThat(buyer.ask(Query.ofForm("recalls")).rows()).hasSize(1);
+    peer().installRules(StandardRules.text(), InstallFlag.WIDEN);
     assertThat(buyer.ask(Query.ofForm("recalls")).rows()).hasSize(1);
   }
 
