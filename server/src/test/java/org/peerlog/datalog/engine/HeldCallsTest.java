@@ -31,7 +31,6 @@ class HeldCallsTest {
   private static final int PEERS = 25;
   private static final int TIERS = 7;
   private static final int PARTS_IN_A_TIER = 12;
-  private static final int MOST_ROUNDS_BY_LEAD = 4;
   private static final int MOST_ROUNDS_BY_HEIGHT = 8;
   private static final String RULES =
       """
@@ -55,43 +54,7 @@ class HeldCallsTest {
     }
   }
 
-  private record Cost(int visits, int rounds) {
-    Cost plus(Cost other) {
-      return new Cost(visits + other.visits, rounds + other.rounds);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void anOriginThatHasSeenSuchBillsMakesFewerVisitsInAsManyRounds(long seed) {
-    drawTiers(seed);
-    Cost untrained = new Cost(0, 0);
-    for (int subject = 0; subject < 6; subject++) {
-      start();
-      untrained = untrained.plus(audit(top(subject)));
-    }
-
-    start();
-    train();
-    Cost trained = new Cost(0, 0);
-    for (int subject = 0; subject < 6; subject++) {
-      trained = trained.plus(audit(top(subject)));
-    }
-    assertThat(trained.visits).isLessThan(untrained.visits * 95 / 100);
-    assertThat(trained.rounds).isLessThanOrEqualTo(untrained.rounds + 1);
-  }
-
-  @Test
-  void aBillThatBeliesAllItHasSeenLosesOnlyAFewRounds() {
-    drawTiers(4);
-    Part subject = addALongChainBelowManyForks();
-    start();
-    int usual = audit(subject).rounds;
-
-    start();
-    train();
-    assertThat(audit(subject).rounds).isBetween(usual + 1, usual + MOST_ROUNDS_BY_LEAD);
-  }
+  private record Cost(int visits, int rounds) {}
 
   @Test
   void anAuditWithLittleTimeHoldsNothingBack() {
@@ -100,8 +63,9 @@ class HeldCallsTest {
     start();
     Cost usual = audit(subject);
 
-    start();
-    train();
+    startWithHeights();
+    var _ = audit(subject);
+    var _ = audit(subject);
     peers.deadline = Duration.ofSeconds(2);
     assertThat(audit(subject)).isEqualTo(usual);
   }

@@ -599,7 +599,7 @@ class TraceEdgesTest {
     PeerClient buyer =
         buyerOfDoor(new Changes().add("lot_input", "GATE", "S-1", "DOOR", name, "D-1"));
     assertThat(buyer.ask(Query.ofForm("recalls")).rows()).hasSize(1);
-    peer().installRules(StandardRules.text(), InstallFlag.WIDEN);
+    peer().installRules(StandardRules.text(), InstallFlag.values());
     assertThat(buyer.ask(Query.ofForm("recalls")).rows()).hasSize(1);
   }
 

@@ -11,10 +11,8 @@ import org.peerlog.datalog.engine.wire.Heights;
  * The tree by which one attempt's walk has come to its subgoals, and so how long each call can wait
  * without making the walk longer. See journal/holding-calls.md.
  *
- * <p>A call can wait while another is known to have a greater {@linkplain Heights height}. Failing
- * that, its <i>lead</i> decides: how many forks above it were passed within a node, in no round.
- * The greater that is, the less tends to lie below it, and {@link CallSlack} has learnt by how
- * much.
+ * <p>A call can wait while another is known to have a greater {@linkplain Heights height}. One
+ * whose height is unknown never waits.
  *
  * <p>Invariant: a call's <i>round</i> is the one in which it would leave if none were ever held,
  * and it leaves at most {@link #MOST_HELD_ROUNDS} later. So a whole walk loses no more than that,
@@ -30,7 +28,7 @@ final class WalkOutline {
   /** On the word of heights. With half as many, a walk takes 7% more visits. */
   private static final int MOST_HELD_ROUNDS = 8;
 
-  private static final int SUBGOAL_BYTES = 8;
+  private static final int SUBGOAL_BYTES = 7;
 
   // The kinds of subgoal.
   private static final byte UNPLACED = 0;
@@ -39,14 +37,12 @@ final class WalkOutline {
   private static final byte VISITED = 3;
   private static final byte LINK = 4;
 
-  private final CallSlack slack;
   private CallHeights heights = new CallHeights();
 
   // By number. A root is its own caller.
   private int[] callers = IntArrays.EMPTY_ARRAY;
   private byte[] kinds = ByteArrays.EMPTY_ARRAY;
   private byte[] rounds = ByteArrays.EMPTY_ARRAY;
-  private byte[] leads = ByteArrays.EMPTY_ARRAY;
   private byte[] codes = ByteArrays.EMPTY_ARRAY;
 
   private int round;
@@ -63,10 +59,6 @@ final class WalkOutline {
   private int callOnPath = -1;
 
   private boolean isDropped;
-
-  WalkOutline(CallSlack slack) {
-    this.slack = slack;
-  }
 
   /** From now on no call is held, and nothing is learnt. */
   void drop() {
@@ -113,9 +105,9 @@ final class WalkOutline {
         callers[callee] = caller;
         codes[callee] = (byte) Math.max(code, Heights.UNKNOWN);
         if (isFollowed) {
-          place(callee, FOLLOWED, rounds[caller], leads[caller] + (to - from > 1 ? 1 : 0));
+          place(callee, FOLLOWED, rounds[caller]);
         } else {
-          place(callee, VISITED, rounds[caller] + 1, leads[caller]);
+          place(callee, VISITED, rounds[caller] + 1);
         }
         if (Heights.isOnPath(code) && (callOnPath < 0 || code > codes[callOnPath])) {
           callOnPath = callee;
@@ -128,7 +120,7 @@ final class WalkOutline {
   void addLink(int number) {
     if (placeAsRoot(number)) {
       int caller = callers[number];
-      place(number, LINK, rounds[kinds[caller] == LINK ? caller : number], 0);
+      place(number, LINK, rounds[kinds[caller] == LINK ? caller : number]);
     }
   }
 
@@ -139,12 +131,11 @@ final class WalkOutline {
       return;
     }
     farthestDue = Math.max(farthestDue, rounds[number]);
-    int byLead = rounds[number] + slack.roundsFor(leads[number]);
     if (codes[number] == Heights.UNKNOWN) {
-      urgency.leaveBy(byLead);
+      urgency.leaveBy(rounds[number]);
     } else {
       urgency.leaveBy(rounds[number] + MOST_HELD_ROUNDS);
-      urgency.leaveByIfTallest(Heights.heightOf(codes[number]), byLead);
+      urgency.leaveByIfTallest(Heights.heightOf(codes[number]), rounds[number]);
     }
   }
 
@@ -161,19 +152,11 @@ final class WalkOutline {
 
   /** For a walk that has come to its end. */
   void teach(CallHeights.Pupil pupil) {
-    byte[] ends = rounds.clone();
     int last = 0;
-    for (int number = ends.length - 1; number >= 0; number--) { // A callee is numbered later.
-      last = Math.max(last, ends[number]);
-      ends[callers[number]] = (byte) Math.max(ends[callers[number]], ends[number]);
+    for (byte each : rounds) {
+      last = Math.max(last, each);
     }
     if (last > 0 && last < MOST_ROUNDS) {
-      for (int number = 0; number < ends.length; number++) {
-        if (kinds[number] == VISITED) {
-          slack.count(leads[number], last - ends[number]);
-        }
-      }
-      slack.review();
       heights.teach(number -> kinds[number] == LINK, pupil);
     }
   }
@@ -191,15 +174,14 @@ final class WalkOutline {
   private boolean placeAsRoot(int number) {
     if (makeRoom(number) && kinds[number] == UNPLACED) {
       callers[number] = number;
-      place(number, ROOT, round, 0);
+      place(number, ROOT, round);
     }
     return !isDropped;
   }
 
-  private void place(int number, byte kind, int itsRound, int lead) {
+  private void place(int number, byte kind, int itsRound) {
     kinds[number] = kind;
     rounds[number] = (byte) Math.min(itsRound, MOST_ROUNDS);
-    leads[number] = (byte) Math.min(lead, CallSlack.MOST_LEAD);
   }
 
   private boolean makeRoom(int number) {
@@ -216,7 +198,6 @@ final class WalkOutline {
     callers = Arrays.copyOf(callers, subgoals);
     kinds = Arrays.copyOf(kinds, subgoals);
     rounds = Arrays.copyOf(rounds, subgoals);
-    leads = Arrays.copyOf(leads, subgoals);
     codes = Arrays.copyOf(codes, subgoals);
   }
 }

@@ -271,7 +271,7 @@ class VisitQueuesTest implements VisitQueues.Sender {
     EngineLimits limits = EngineLimits.usual(0);
     LongWalks joint = deadline > limits.longWalkMillis() ? longWalks : null;
     var pace = new VisitQueues.Pace(ORIGIN, true, narrowUntil, deadline, joint, limits);
-    return new VisitQueues(this, subgoals, new WalkOutline(new CallSlack()), pace);
+    return new VisitQueues(this, subgoals, new WalkOutline(), pace);
   }
 
   private void call(int node, int count, long now) {

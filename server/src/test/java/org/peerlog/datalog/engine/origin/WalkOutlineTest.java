@@ -10,7 +10,7 @@ import org.peerlog.datalog.engine.wire.Heights;
 
 /** Each subgoal is at a node of its own. */
 class WalkOutlineTest {
-  private final WalkOutline outline = new WalkOutline(new CallSlack());
+  private final WalkOutline outline = new WalkOutline();
 
   @Test
   void aShortCycleIsCountedOnce() {
