@@ -14,7 +14,7 @@ These were written before the machines were borrowed.
 ## The run
 
 100 members had 2 billion facts on a new seed (73519), on twins, 40 ms apart, with packets of 1,500 bytes and 250 writes a second. Four machines had four cores, and the rest one core and 4 GiB. Six more asked the form, with a deadline of 10 s.
-*Before* is 9d254e64 and *after* is dbed70e6, which lacks a few later fixes. They took two turns each, and each turn began with a restart of all, no kept tables, and 180 s of warm-up. This is **scaled down.**
+*Before* is 9d254e64 and *after* is dbed70e6, which lacks a few later fixes, and still [held calls by lead](holding-calls.md#what-is-in-use). They took two turns each, and each turn began with a restart of all, no kept tables, and 180 s of warm-up. This is **scaled down.**
 No answer was wrong, among 225,000 complete audits and 600 portfolios. We held the machines for 78 minutes, or 178 core-hours. [The raw tables](results/scale/100-machines-in-turn.md) have every step, and [the plans](results/scale/100-machines-in-turn.plans.txt) are kept.
 
 | | before, turn 1 | after, turn 2 | before, turn 3 | after, turn 4 |

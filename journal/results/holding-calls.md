@@ -408,3 +408,58 @@ subjects,FRESH: done
 0 wrong; 65 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [41645, 808, 12, 504, 2103]
 200,40,4,0,200,1000: mean 445, p50 386, p90 692, p99 1209, most 3284 ms, 2.9% over 1 s; 646 frames an audit {Finish=0, Mapping=32, PingOrPong=4, Visit=307, VisitReply=307}, with heights {known=2006, taught=560, unknown or own=4409}, in 645 packets and 338 kB, 4.9% for learning
 ```
+
+## Heights alone, at 23ff1367
+
+The runs of small0 and small3, by levels and seed.
+
+```
+levels 0, seed 8101
+wait,400: KnownLoops[known=236, all=236]; 236971 frames, 194228 KB; the busiest node worked 7302 ms; now 400 s
+subjects,WARM_UP: done
+0 wrong; 30 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [41497, 867, 11, 636, 2455]
+200,40,4,0,200,1000: mean 437, p50 385, p90 674, p99 981, most 2095 ms, 0.9% over 1 s; 650 frames an audit {EndedQueries=0, Mapping=3, PingOrPong=1, Visit=324, VisitReply=324}, with heights {known=1412, taught=545, unknown or own=3071}, in 648 packets and 283 kB, 0.5% for learning; busiest nodes [n236 51, n381 49, n20 49, n136 43, n87 43, n385 43, n271 40, n88 39]%, mean 11%; now 466 s
+subjects,FRESH: done
+0 wrong; 26 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [37542, 731, 11, 473, 2222]
+200,40,4,0,200,1000: mean 398, p50 369, p90 571, p99 852, most 1910 ms, 0.1% over 1 s; 628 frames an audit {Finish=0, Mapping=35, PingOrPong=0, Visit=297, VisitReply=297}, with heights {known=1729, taught=365, unknown or own=2179}, in 627 packets and 252 kB, 5.6% for learning; busiest nodes [n36 68, n24 53, n21 41, n30 37, n0* 37, n22 37, n5* 37, n2* 36]%, mean 13%; now 533 s
+levels 0, seed 8102
+wait,400: KnownLoops[known=236, all=236]; 234330 frames, 193182 KB; the busiest node worked 9871 ms; now 400 s
+subjects,WARM_UP: done
+0 wrong; 39 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [36404, 941, 12, 679, 2176]
+200,40,4,0,200,1000: mean 437, p50 374, p90 679, p99 1313, most 2707 ms, 3.7% over 1 s; 616 frames an audit {EndedQueries=0, Finish=0, Mapping=4, PingOrPong=3, Visit=306, VisitReply=306}, with heights {known=1408, taught=631, unknown or own=3164}, in 612 packets and 284 kB, 0.6% for learning; busiest nodes [n243 75, n343 73, n338 61, n32 57, n63 56, n117 52, n158 47, n83 46]%, mean 11%; now 465 s
+subjects,FRESH: done
+0 wrong; 25 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [33856, 714, 11, 435, 2049]
+200,40,4,0,200,1000: mean 382, p50 348, p90 545, p99 867, most 2160 ms, 0.6% over 1 s; 602 frames an audit {Finish=0, Mapping=34, PingOrPong=2, Visit=284, VisitReply=284}, with heights {known=1726, taught=340, unknown or own=2253}, in 602 packets and 261 kB, 5.7% for learning; busiest nodes [n181 60, n99 53, n0* 51, n55 49, n154 40, n7* 38, n33 38, n5* 35]%, mean 13%; now 531 s
+levels 0, seed 8103
+wait,400: KnownLoops[known=236, all=236]; 238912 frames, 190844 KB; the busiest node worked 8087 ms; now 400 s
+subjects,WARM_UP: done
+0 wrong; 29 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [47784, 913, 11, 644, 2827]
+200,40,4,0,200,1000: mean 445, p50 380, p90 691, p99 1357, most 2287 ms, 3.5% over 1 s; 638 frames an audit {EndedQueries=0, Finish=0, Mapping=3, PingOrPong=3, Visit=317, VisitReply=317}, with heights {known=1361, taught=469, unknown or own=3303}, in 635 packets and 284 kB, 0.5% for learning; busiest nodes [n24 82, n165 71, n357 57, n21 54, n112 49, n202 47, n73 37, n30 33]%, mean 11%; now 467 s
+subjects,FRESH: done
+0 wrong; 36 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [39639, 771, 11, 514, 2333]
+200,40,4,0,200,1000: mean 403, p50 370, p90 591, p99 894, most 2210 ms, 0.5% over 1 s; 651 frames an audit {Finish=0, Mapping=36, PingOrPong=1, Visit=308, VisitReply=308}, with heights {known=2009, taught=570, unknown or own=2613}, in 650 packets and 283 kB, 5.5% for learning; busiest nodes [n102 64, n33 42, n1* 41, n89 39, n324 36, n34 36, n44 35, n45 34]%, mean 13%; now 532 s
+levels 3, seed 8101
+wait,400: KnownLoops[known=236, all=236]; 216068 frames, 171622 KB; the busiest node worked 5323 ms; now 400 s
+subjects,WARM_UP: done
+0 wrong; 49 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [41280, 907, 12, 599, 2129]
+200,40,4,0,200,1000: mean 481, p50 420, p90 760, p99 1222, most 2873 ms, 3.7% over 1 s; 657 frames an audit {EndedQueries=0, Finish=0, Mapping=2, PingOrPong=4, Visit=327, VisitReply=327}, with heights {known=1363, taught=549, unknown or own=4630}, in 653 packets and 342 kB, 0.3% for learning; busiest nodes [n236 69, n20 60, n385 56, n88 55, n381 53, n136 48, n87 47, n167 41]%, mean 12%; now 467 s
+subjects,FRESH: done
+0 wrong; 51 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [37895, 749, 11, 480, 1931]
+200,40,4,0,200,1000: mean 411, p50 376, p90 594, p99 919, most 2655 ms, 0.6% over 1 s; 626 frames an audit {Finish=0, Mapping=31, PingOrPong=1, Visit=298, VisitReply=298}, with heights {known=1725, taught=372, unknown or own=3668}, in 625 packets and 298 kB, 4.9% for learning; busiest nodes [n36 83, n24 51, n30 41, n21 41, n22 36, n60 34, n20 34, n96 33]%, mean 13%; now 534 s
+levels 3, seed 8102
+wait,400: KnownLoops[known=236, all=236]; 213715 frames, 175080 KB; the busiest node worked 6824 ms; now 400 s
+subjects,WARM_UP: done
+0 wrong; 59 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [40144, 970, 12, 714, 2069]
+200,40,4,0,200,1000: mean 476, p50 390, p90 830, p99 1435, most 3469 ms, 4.8% over 1 s; 623 frames an audit {EndedQueries=0, Finish=0, Mapping=3, PingOrPong=3, Visit=310, VisitReply=310}, with heights {known=1369, taught=651, unknown or own=4973}, in 619 packets and 345 kB, 0.4% for learning; busiest nodes [n343 85, n243 80, n63 69, n338 61, n32 58, n117 56, n83 47, n158 46]%, mean 11%; now 467 s
+subjects,FRESH: done
+0 wrong; 46 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [34030, 730, 12, 419, 1773]
+200,40,4,0,200,1000: mean 401, p50 359, p90 615, p99 970, most 2786 ms, 0.8% over 1 s; 602 frames an audit {Mapping=30, PingOrPong=2, Visit=286, VisitReply=286}, with heights {known=1692, taught=344, unknown or own=3720}, in 601 packets and 312 kB, 5.0% for learning; busiest nodes [n181 76, n99 69, n55 46, n154 45, n0* 40, n192 38, n33 38, n7* 34]%, mean 13%; now 533 s
+levels 3, seed 8103
+wait,400: KnownLoops[known=236, all=236]; 219893 frames, 177497 KB; the busiest node worked 5828 ms; now 400 s
+subjects,WARM_UP: done
+0 wrong; 58 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [44296, 880, 12, 612, 2250]
+200,40,4,0,200,1000: mean 464, p50 404, p90 714, p99 1298, most 3041 ms, 3.0% over 1 s; 643 frames an audit {EndedQueries=0, Finish=0, Mapping=3, PingOrPong=4, Visit=320, VisitReply=320}, with heights {known=1357, taught=468, unknown or own=4955}, in 639 packets and 345 kB, 0.5% for learning; busiest nodes [n24 92, n165 92, n357 78, n21 72, n112 55, n202 52, n187 43, n73 41]%, mean 12%; now 467 s
+subjects,FRESH: done
+0 wrong; 65 large audits at one core, mean rows, ms, hops, origin's busy ms, kB: [41645, 826, 12, 511, 2106]
+200,40,4,0,200,1000: mean 434, p50 386, p90 672, p99 1153, most 3120 ms, 1.9% over 1 s; 652 frames an audit {Finish=0, Mapping=32, PingOrPong=3, Visit=310, VisitReply=310}, with heights {known=2007, taught=568, unknown or own=4408}, in 651 packets and 338 kB, 4.9% for learning; busiest nodes [n102 82, n324 42, n89 42, n33 39, n34 36, n132 36, n80 36, n174 35]%, mean 13%; now 533 s
+```
