@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.EngineLimits;
 import org.peerlog.datalog.engine.path.Hints;
@@ -151,7 +150,6 @@ class ProbesTest {
   /** Only member 0 starts probes, so a supplier that reads anything has been sent a number. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(id = "B3226", cause = "probes start from every assembly")
   void aDesignThatIsInNoProductIsShownToNoSupplierUntilItIsListed(boolean isWrittenLater) {
     start(16, 0, node -> node == peer(0).primary());
     int supplier = supplierOnAnotherNode();

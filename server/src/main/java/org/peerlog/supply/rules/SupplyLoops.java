@@ -10,13 +10,14 @@ import org.peerlog.datalog.plan.Goal;
 /** What the engine is told of an audit's walk. */
 public final class SupplyLoops {
   /**
-   * An audit's walk, from each assembly that has a bill. A member's own rules for {@code source}
-   * are followed like the standard ones.
+   * An audit's walk, from each product. With none listed, a portfolio reaches every assembly, and
+   * so do probes. A member's own rules for {@code source} are followed like the standard ones.
    */
   public static final ProbeStarts PROBE_STARTS =
       new ProbeStarts(
           new Goal("source", new Adornment(new byte[] {Adornment.BOUND, 0, 1}), Evidence.NONE),
-          "bom");
+          "bom",
+          "product");
 
   /** Of an outlook's answer, after its kind, its evidence and its lines. */
   private static final int STANDARDS_COLUMN = 3;

@@ -67,6 +67,9 @@ record ComputedFacts(Keelworks world, Writes writes, int peer, Program program, 
 
   @Override
   public Page read(Index index, Value[] key) {
+    if (index.relation().equals("product")) {
+      return Page.EMPTY;
+    }
     if (key.length == 0) {
       return scan(index, 0, new long[0], 0);
     }

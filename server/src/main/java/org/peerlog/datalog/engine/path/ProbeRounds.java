@@ -97,23 +97,19 @@ final class ProbeRounds {
   }
 
   /** Takes note of what has been written since the last look, and begins a round if one is due. */
-  void look(Snapshot latest, Index table, long now) {
+  void look(Snapshot latest, Index table, @Nullable Index roots, long now) {
     long seenBefore = seenVersion;
     seenVersion = latest.version();
     if (seenBefore == NO_VERSION) {
       resume(now);
-    } else if (latest.generation() != generation) {
+    } else if (latest.generation() != generation
+        || (roots != null && !noteWritten(latest, roots, seenBefore))) {
       probedVersion = NO_VERSION;
       written.clear();
       beginRounds(now);
-    } else if (!latest.isUnchanged(KeyHashes.ofRelation(table.relation()), seenBefore)) {
-      if (latest.leadsWrittenSince(table, seenBefore) instanceof List<Value> keys
-          && written.size() + keys.size() <= MOST_WRITTEN) {
-        written.addAll(keys);
-      } else {
-        probedVersion = roundsSinceLoad < ROUNDS ? probedVersion : seenBefore;
-        beginRounds(now);
-      }
+    } else if (!noteWritten(latest, table, seenBefore)) {
+      probedVersion = roundsSinceLoad < ROUNDS ? probedVersion : seenBefore;
+      beginRounds(now);
     }
     generation = latest.generation();
     if (round == null && roundAt <= now) {
@@ -151,6 +147,19 @@ final class ProbeRounds {
       round = null; // Its version is gone, or the copy is. The same eighth comes again.
       roundAt = now + FIRST_PAUSE_MILLIS;
     }
+  }
+
+  /** Returns false if the keys that have been added to that table are too many, or not known. */
+  private boolean noteWritten(Snapshot latest, Index table, long since) {
+    if (latest.isUnchanged(KeyHashes.ofRelation(table.relation()), since)) {
+      return true;
+    }
+    if (latest.leadsWrittenSince(table, since) instanceof List<Value> keys
+        && written.size() + keys.size() <= MOST_WRITTEN) {
+      written.addAll(keys);
+      return true;
+    }
+    return false;
   }
 
   private void beginRounds(long now) {

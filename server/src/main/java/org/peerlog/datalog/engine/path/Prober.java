@@ -11,10 +11,7 @@ import org.peerlog.datalog.directory.Peer;
 import org.peerlog.datalog.engine.api.ProbeStarts;
 import org.peerlog.datalog.engine.evaluation.PeerContext;
 import org.peerlog.datalog.engine.path.MappingStep.Probe;
-import org.peerlog.datalog.language.ast.Declaration;
-import org.peerlog.datalog.language.ast.Export;
 import org.peerlog.datalog.language.ast.Index;
-import org.peerlog.datalog.language.ast.Relation;
 import org.peerlog.datalog.store.Snapshot;
 import org.peerlog.datalog.value.Date;
 import org.peerlog.datalog.value.Row;
@@ -28,7 +25,8 @@ import org.peerlog.datalog.value.Value;
  * calls. One that gets deep has the {@link Mapper} begin there.
  *
  * <p>Invariant: a probe that a frame brings sends on only what a call of that subgoal would. A
- * peer's own keys set out only by its node's setting and its own writes, never because of a frame.
+ * peer's own keys set out only by its node's setting and its own writes, never because of a frame,
+ * and only if {@link StartKeys} allows.
  */
 final class Prober {
   private static final int SLICE_FUEL = 1024;
@@ -176,8 +174,9 @@ final class Prober {
                 : new ProbeRounds(peer.id(), hints, now);
         rounds.put(peer.id(), own);
         if (context.latest(peer) instanceof Snapshot latest
-            && tableOf(latest) instanceof Index table) {
-          own.look(latest, table, now);
+            && new StartKeys(starts, latest) instanceof StartKeys keys
+            && keys.table() instanceof Index table) {
+          own.look(latest, table, keys.roots(), now);
           if (own.hasWork()) {
             due.add(peer.id());
           }
@@ -217,15 +216,30 @@ final class Prober {
   private void startNext(int peer, ProbeRounds own) {
     int wide = WIDE_CREDIT_PER_STEP * deep;
     if (own.pollWritten() instanceof Value key) {
-      follow(callOf(peer, Row.of(key)), null, 0, wide, /* isOfARound= */ false);
+      start(peer, key, wide, /* isOfARound= */ false);
     } else {
       roundOfSlice = Math.max(roundOfSlice, own.roundsSinceLoad());
       own.advance(
           now,
           key -> {
             int credit = ++chance % WIDE_ONE_IN == 0 ? wide : 0;
-            follow(callOf(peer, Row.of(key)), null, 0, credit, /* isOfARound= */ true);
+            start(peer, key, credit, /* isOfARound= */ true);
           });
+    }
+  }
+
+  /** A link is no secret either, since it became one by another peer's call. */
+  private void start(int peer, Value key, int credit, boolean isOfARound) {
+    Call call = callOf(peer, Row.of(key));
+    if (!(reader.open(call, hints.today()) instanceof PeerContext at)) {
+      return;
+    }
+    var keys = new StartKeys(starts, at.snapshot());
+    if (!keys.hasRoots() || (hints.mayHave(peer, call.binding()) && hints.findId(call) != null)) {
+      follow(call, null, 0, credit, isOfARound);
+    } else if ((isOfARound ? (keys.isRoot(key) ? key : null) : keys.rootAbove(key))
+        instanceof Value root) {
+      follow(callOf(peer, Row.of(root)), null, 0, credit, /* isOfARound= */ false);
     }
   }
 
@@ -279,7 +293,7 @@ final class Prober {
     if (hints.needsRenewal(link)
         && call.goal().equals(starts.goal())
         && reader.open(call, hints.today()) instanceof PeerContext at
-        && tableOf(at.snapshot()) instanceof Index table
+        && new StartKeys(starts, at.snapshot()).table() instanceof Index table
         && at.snapshot().read(table, call.binding().values()).rows() > 0) {
       mapper.begin(at.peer(), call, hints.today(), /* isUrgent= */ false);
     }
@@ -287,16 +301,5 @@ final class Prober {
 
   private Call callOf(int peer, Row binding) {
     return new Call(peer, starts.goal(), binding);
-  }
-
-  /** Null if the peer does not store it, or does not open the goal to all. */
-  private @Nullable Index tableOf(Snapshot at) {
-    return at.program().relation(starts.goal().relation()) instanceof Relation walked
-            && walked.export() instanceof Export.Public
-            && at.program().relation(starts.table()) instanceof Relation table
-            && table.arity() > 0
-            && table.declaration() instanceof Declaration declared
-        ? declared.indexes().getFirst()
-        : null;
   }
 }
