@@ -56,7 +56,7 @@ Those runs held every probe for 8 s at each step. So a loop that a write closed 
 
 ## Probes from products alone
 
-[B3226](bugs/B3226-probes-tell-suppliers-of-unannounced-designs.md) asks that a member's probes show only what its portfolio would. We built that: a member that lists products starts only from those, and from its links, which others' calls have made. A write inside a product climbs to it. Its tests pass, and it is **held back,** for what it costs.
+[B3226](bugs/B3226-probes-tell-suppliers-of-unannounced-designs.md) asks that a member's probes show only what its portfolio would. We built that: a member that lists products starts only from those, and from its links, which others' calls have made. A write inside a product climbs to it. Its tests pass (e452e747), and it is **held back,** for what it costs.
 
 | 40 million facts, seed 91, one run of 600 new audits at 100 a second | loops known at 60 s | p50 / p90 / p99, ms | frames an audit |
 |---|---|---|---|
