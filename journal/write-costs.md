@@ -216,3 +216,7 @@ Builds of 55954b78 and 7c108c5d took three turns on a quiet host: 400 peers and 
 One profile of each, on a busy machine, had 11,700 samples against 14,500. The gate took 1,100 more, of which `BillHistory` had 450 and `LostTailCheck` 150, mostly in lookups.
 The sync of [the primary's note](bugs/B3223-a-power-cut-and-a-lost-replicas-folder.md) took 500 more, and five wake-ups. The witnesses' thread took 24 µs more for a write. No one step is a tenth of a write, so nothing was changed.
 At full size a peer is written 2.5 times a second, so this is about 1.3 of 460 cores. On 12 cores it is the same 1.3.
+
+## Former sellers and derived lines
+
+After the fixes of B3880 to B3890, a write of 1,000 facts allocates 15,540 KiB in `CostIT`, where 13,932 were recorded, and the record was raised. We did not find which of those fixes takes it.
